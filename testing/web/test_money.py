@@ -415,5 +415,5 @@ def test_a_name_that_was_given_away_does_not_open_again(bank: Bank) -> None:
 def test_a_hold_whose_capture_came_back_does_not_read_as_captured(bank: Bank) -> None:
     hold = bank.write("holds", from_="90", to="91", amount="400").json()["id"]
     assert bank.update("91", closed=True).ok
-    assert summary(bank.write(f"holds/{hold}/capture")) == (402, "returned")
+    assert summary(bank.write(f"holds/{hold}/capture")) == (409, "partly_returned")
     assert bank.get(f"holds/{hold}")["status"] == "released"

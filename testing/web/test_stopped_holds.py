@@ -1,6 +1,7 @@
 """Holds whose payee's shard is down."""
 
 from test_money import Bank
+from test_teller import summary
 
 FLAGS = ["--shards", "2"]
 
@@ -10,8 +11,8 @@ def test_a_captured_hold_is_read_rightly_while_its_payees_shard_is_down(ledger, 
     terms = {"from": buyer, "amount": "50"}
     holds = [bank.write("holds", **terms, to=payee).json()["id"] for payee in (shop, closed)]
     assert bank.write(f"accounts/{closed}", method="PATCH", closed=True).status_code == 200
-    made = [bank.write(f"holds/{hold}/capture").json()["status"] for hold in holds]
-    assert made == ["credited", "returned"]
+    made = [summary(bank.write(f"holds/{hold}/capture")) for hold in holds]
+    assert made == [(200, "credited"), (409, "partly_returned")]
     for seat in range(5):
         ledger.kill(f"shard-1-{seat}")
     read = [bank.get(f"holds/{hold}") for hold in holds]

@@ -44,7 +44,8 @@ def test_no_write_to_a_closed_account_succeeds_on_any_shard(
             write(teller, f"POST holds/{hold}/capture", "capture"),
             write(teller, f"POST transfers/{received}/refunds", "refund"),
         ]
-        assert [it.status_code for it in answers] == [402] * 4
+        # On another shard, the capture has ended its hold by the time that its money comes back.
+        assert [it.status_code for it in answers] == [402, 402, 409 if payee % 2 else 402, 402]
     [(_, code)] = batch_statuses(teller, terms | {"key": "pay", "amount": "5"})
     assert (code, teller.gain(payee)) == (402, -5)
 

@@ -1,6 +1,7 @@
 """A program that pays by nonce, and has saved nothing, finds its bill by the reference."""
 
 import json
+from typing import Any
 
 import pytest
 
@@ -59,22 +60,30 @@ def test_a_hold_leaves_its_reference_unpaid_only_if_it_is_released(bank, ending)
     assert is_new == (ending == "release")
 
 
-def test_a_payment_in_the_moment_of_a_release_is_no_capture():
-    def paid(place, payer, payee, reference):
-        transfer = kedge.Transfer(payer=payer, nonce=0, payee=payee, amount=5, reference=reference)
-        return kedge.Record(kind="paid", shard=0, place=place, time_us=1, transfer=transfer)
+def test_a_hold_that_has_changed_pays_its_bill_only_by_a_capture(bank: Any) -> None:
+    client, run = bank.client, bank.ledger.kedge
+    bill = kedge.Transfer(payer=12, nonce=0, payee=2, amount=50, reference="inv-1")
 
-    placed, released = paid("1.0", 1, 4097, "inv"), paid("2.0", 4097, 1, "inv")
-    for place, is_paid in ("2.1", True), ("2.2", False):
-        records = [placed, released, paid(place, 1, 3, "other")]
-        found, _ = kedge.bills.find_payments(placed.transfer, records, lambda _: True)
-        assert bool(found) == is_paid
+    def place() -> str:
+        placed = run("hold", "place", 12, 2, 50, "--reference", "inv-1", "--json")
+        hold: str = json.loads(placed)["id"]
+        run("hold", "adjust", hold, "--expires-in", "2h")
+        return hold
+
+    hold = place()
+    with pytest.raises(kedge.ReadFailed, match="held"):
+        client.transfer_for(bill)
+    run("hold", "release", hold)
+    assert client.transfer_for(bill).nonce == client.account(12).nonce
+    run("hold", "capture", place())
+    paid = client.transfer_for(bill)
+    assert (paid.nonce, paid.payee, paid.amount) == (client.account(12).nonce - 1, 2, 50)
 
 
 def test_a_hold_whose_capture_came_back_leaves_its_reference_unpaid(bank):
     bill = kedge.Transfer(payer=8, nonce=0, payee=9, amount=50, reference="inv-1")
     placed = bank.ledger.kedge("hold", "place", 8, 9, 50, "--reference", "inv-1", "--json")
     bank.ledger.kedge("account", "close", 9)
-    with pytest.raises(Exception, match="returned"):
+    with pytest.raises(Exception, match="exit status 3"):
         bank.ledger.kedge("hold", "capture", json.loads(placed)["id"])
     assert bank.client.transfer_for(bill).nonce == bank.client.account(8).nonce

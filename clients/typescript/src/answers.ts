@@ -48,6 +48,8 @@ export interface LegOutcome {
   legId?: string;
   /** In an entry, the position of the step that paid it. */
   step?: number;
+  /** In an entry, the hold that it was captured from. */
+  hold?: string;
 }
 
 /** An account as it stands. `available` is what it can spend, with its overdraft `limit`. */
@@ -313,6 +315,7 @@ function readLeg(json: unknown): LegOutcome {
     ...(it.from !== undefined && { from: accountId(it.from), currency: optional(text, it.currency) }),
     ...(it.leg_id !== undefined && { legId: text(it.leg_id) }),
     ...(it.step !== undefined && { step: Number(it.step) }),
+    ...(it.hold !== undefined && { hold: text(it.hold) }),
   };
 }
 

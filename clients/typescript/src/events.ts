@@ -36,6 +36,8 @@ export interface EventData {
   currency?: string;
   transfer?: string;
   leg?: number;
+  /** In an entry, the position of the step that did it, or that was declined. */
+  step?: number;
   from?: number;
   to?: number;
   amount?: bigint;
@@ -129,6 +131,7 @@ function readData(json: unknown): EventData {
     currency: optional(text, it.currency),
     transfer: optional(text, it.transfer),
     leg: optional(Number, it.leg),
+    step: optional(Number, it.step),
     from: optional(accountId, it.from),
     to: optional(accountId, it.to),
     amount: optional(amount, it.amount),

@@ -144,17 +144,22 @@ export class Teller {
     return this.#write(readAccount, accountPath(account), update, options, "PATCH");
   }
 
-  /** Returns once it is certain that `key` pays nobody. It throws `TooLate` if the key has paid. */
-  async cancel(from: AccountRef, key: string, options: WriteOptions = {}): Promise<Transfer> {
+  /**
+   * Returns once it is certain that `key` pays nobody. It throws `TooLate` if the key has paid.
+   * For a call with `by`, give that account as `from`, and the `hold`.
+   */
+  async cancel(from: AccountRef, key: string, options: WriteOptions & { hold?: string } = {}): Promise<Transfer> {
+    const { hold, ...rest } = options;
     const outcome = new Outcome<Transfer>(key);
-    await this.#attempt(outcome, readTransfer, "/v1/keys/cancel", aboutKey(from, key), options);
+    await this.#attempt(outcome, readTransfer, "/v1/keys/cancel", aboutKey(from, key, hold), rest);
     return orThrow(outcome.ofCancellation());
   }
 
   /** The key's outcome, whatever its status. After `undefined`, an attempt may still arrive. */
-  async find(from: AccountRef, key: string, options: CallOptions = {}): Promise<Transfer | undefined> {
+  async find(from: AccountRef, key: string, options: CallOptions & { hold?: string } = {}): Promise<Transfer | undefined> {
+    const { hold, ...rest } = options;
     try {
-      return await this.#read(readTransfer, "/v1/keys/read", options, aboutKey(from, key));
+      return await this.#read(readTransfer, "/v1/keys/read", rest, aboutKey(from, key, hold));
     } catch (error) {
       if (error instanceof ReadFailed && error.reason === "not_found") {
         return undefined;
@@ -320,8 +325,8 @@ function toQuery(parameters: Record<string, string | number | Date | undefined>)
 }
 
 /** The key and its account go in the body, since a proxy may change a path. */
-function aboutKey(from: AccountRef, key: string): Sending {
-  return { body: JSON.stringify({ account: accountText(from), key: checkName(key) }) };
+function aboutKey(from: AccountRef, key: string, hold: string | undefined): Sending {
+  return { body: JSON.stringify({ account: accountText(from), key: checkName(key), hold }) };
 }
 
 function orThrow<T>(result: T | KedgeError): T {

@@ -1,14 +1,20 @@
-//! Finding a request by its idempotency key.
+//! Finding a request by its idempotency key, or by a record that it left.
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_api::Error;
-use kedge_ledger::{AccountId, Height, Home, Key, Place, Record, ScopedKey, ShardId};
+use kedge_ledger::{
+    AccountId, Deed, Height, HoldTurn, Home, Key, Place, Record, ScopedKey, ShardId,
+};
 use kedge_service::{
-    DeepLookup, Executed, FirstUses, KeyLookup, KeySeries, KeyStatus, Query, Recorded, Refusal,
-    Reply, Request, Resolution,
+    DeepLookup, Executed, FirstUses, KeyLookup, KeySeries, KeyStatus, MAX_PLACES, Query, Recorded,
+    Refusal, Reply, Request, Resolution,
 };
 use tokio::time::sleep;
 
-use crate::{Client, boxed, homes::ARRIVAL_POLL, network::Committee};
+use crate::{Client, Member, boxed, homes::ARRIVAL_POLL, network::Committee};
+
+/// The most blocks that are asked about at once for the changes of holds.
+const BLOCKS_AT_ONCE: usize = 8;
 
 impl Client {
     /// The request that has used `key` within the window, and the shard that it ran on. This is one
@@ -141,6 +147,37 @@ impl Client {
             };
         }
         Ok(None)
+    }
+
+    /// What was done to a hold by each of `returns`, which are payments from holds' accounts. That is the
+    /// word of two members. An expiry has no request, and gives `None`.
+    #[boxed]
+    pub async fn hold_turns(&self, returns: &[Recorded]) -> Result<Vec<Option<HoldTurn>>, Error> {
+        let blocks = returns.chunk_by(|one, next| one.block() == next.block());
+        let parts = Vec::from_iter(blocks.flat_map(|it| it.chunks(MAX_PLACES)).map(<[_]>::to_vec));
+        let turns = stream::iter(parts).map(|part| self.turns_in_block(part));
+        turns.buffered(BLOCKS_AT_ONCE).try_concat().await
+    }
+
+    async fn turns_in_block(&self, returns: Vec<Recorded>) -> Result<Vec<Option<HoldTurn>>, Error> {
+        let ((shard, height), returns) = (returns[0].block(), &returns);
+        let turn = |(back, request): (&Recorded, Option<Executed>)| {
+            let Some(Executed { request, records, .. }) = request else { return Some(None) };
+            Deed::of(&request.steps, &records)?.turn_at(back.record.order()?.id()).map(Some)
+        };
+        let ask = |member: Member| async move {
+            let indexes = returns.iter().map(|it| it.place.index).collect();
+            let turns =
+                match member.ask(Request::Query(Query::Requests { height, indexes })).await? {
+                    Reply::Requests(found) if found.len() == returns.len() => {
+                        returns.iter().zip(found).map(turn).collect::<Option<Vec<_>>>()
+                    }
+                    _ => None,
+                };
+            turns.ok_or_else(|| member.bad_reply())
+        };
+        let agree = |new: &Vec<_>, earlier: &[&Vec<_>]| earlier.contains(&new).then(|| new.clone());
+        self.access.corroborate(Committee::Shard(shard), ask, agree).await
     }
 
     async fn request_at(&self, shard: ShardId, place: Place) -> Result<Executed, Error> {

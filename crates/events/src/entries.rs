@@ -17,11 +17,15 @@ impl<S: Source> Stream<S> {
         for (count, event) in events.iter_mut().enumerate() {
             let Some(cause) = event.cause.as_mut().filter(|it| it.is_partial()) else { continue };
             let cached = cause.first.and_then(|first| self.cache.lock().origin(first));
-            (*cause, event.first_block) = match cached {
+            let (whole, first_block) = match cached {
                 Some((Some(whole), _, blocks)) => (whole, Some(blocks.debit)),
                 _ if count == 0 => self.whole_cause(cause).await?,
                 _ => return Ok(count),
             };
+            // A later shard cannot tell an entry from an exchange, whose steps are not its caller's.
+            let step = whole.step.and(cause.step);
+            (*cause, event.first_block) =
+                (Arc::new(Cause { step, ..(*whole).clone() }), first_block);
         }
         Ok(events.len())
     }

@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, fmt};
 
 use kedge_ledger::{
-    AccountId, Amount, Currency, Genesis, Issue, LedgerId, Leg, OrderId, Rebuilds, Transfer,
+    AccountId, Amount, Currency, Genesis, HoldChange, Issue, LedgerId, Leg, OrderId, Rebuilds,
+    Transfer,
 };
-use kedge_service::{Alteration, Fact, HoldChange, Mark};
+use kedge_service::{Alteration, Fact, Mark};
 use kedge_teller::{FullId, HoldId, Marked, TransferId, refunded_leg};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
@@ -39,6 +40,7 @@ struct Data<'a> {
     currency: Option<&'a str>,
     transfer: Option<Text<Marked<FullId>>>,
     leg: Option<u8>,
+    step: Option<u8>,
     leg_id: Option<Text<Marked<FullId>>>,
     from: Option<Number<u64>>,
     to: Option<Number<u64>>,
@@ -95,7 +97,8 @@ impl Wording {
                 account: Some(Number(event.account.get())),
                 anchored_height: event.position.anchored().0,
                 change: event.change().map(Number),
-                metadata: metadata_of(event),
+                step: event.cause.as_ref().and_then(|it| it.step),
+                metadata: event.cause.as_ref().and_then(|it| decode_metadata(&it.metadata)),
                 ..self.particulars(event)
             },
         };
@@ -116,7 +119,7 @@ impl Wording {
             Some(id_in((shard, height), TransferId::Nonce(refunded_leg(cause?.second_key?, &leg)?)))
         };
         let refund_unknown = (event.blocks.refunded == Refunded::Unknown).then_some(true);
-        let capture = || cause.and_then(|cause| cause.released).and(first).and_then(id);
+        let capture = || cause.and_then(|cause| cause.captured).and(first).and_then(id);
         let of_hold = |hold, currency, amount| Data {
             transfer: capture(),
             ..self.held(hold, currency, amount)
@@ -128,7 +131,7 @@ impl Wording {
                 leg: Some(event.leg),
                 leg_id: id(TransferId::Nonce(it.id())),
                 hold: cause
-                    .and_then(|cause| cause.released)
+                    .and_then(|cause| cause.captured)
                     .map(|(payer, it)| self.hold(payer, it)),
                 refund_of: refund_of(leg_of(it)),
                 refund_unknown,
@@ -142,7 +145,9 @@ impl Wording {
             },
             Fact::RequestDeclined(_, leg, why) => Data {
                 transfer: whole.or_else(key),
-                leg: Some(event.leg),
+                // An entry's steps that came to nothing are not recorded, so no leg has a position.
+                leg: Some(event.leg).filter(|_| cause.is_none_or(|it| it.step.is_none())),
+                amount: leg.map(|it| it.amount.0).filter(|&it| it > 0).map(Number),
                 reason: reason(why),
                 refund_of: leg.and_then(refund_of),
                 refund_unknown,
@@ -219,13 +224,6 @@ fn altered(alteration: Alteration) -> Data<'static> {
         Alteration::RemoteDebits(is_on) => Data { remote_debits: Some(is_on), ..Data::default() },
         _ => Data::default(),
     }
-}
-
-/// Anybody can release a hold that has expired, and must not put words into its payer's event.
-fn metadata_of(event: &Event) -> Option<Value> {
-    let cause = event.cause.as_ref()?;
-    let is_foreign = matches!(event.fact, Fact::Released(it) if it.payee != cause.key.scope);
-    if is_foreign { None } else { decode_metadata(&cause.metadata) }
 }
 
 pub(crate) fn leg_of(Transfer { payer, payee, currency, amount, reference, .. }: Transfer) -> Leg {

@@ -5,15 +5,14 @@
 
 mod reading;
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    AccountId, Amount, Currency, Decline, Key, Leg, Loan, MAX_METADATA_BYTES, MainHeight, Opening,
-    OrderId, Place, PublicKey, ScopedKey, Timestamp, Transfer, at_most, formats,
+    AccountId, Amount, Currency, Decline, HoldChange, Key, Leg, Loan, MAX_METADATA_BYTES,
+    MainHeight, Opening, OrderId, Place, PublicKey, ScopedKey, Timestamp, Transfer, Versions,
+    at_most, formats,
 };
-
-use crate::HoldChange;
 
 /// A section ends once its entries take up this much memory.
 const SECTION_BYTES: usize = 8 << 20;
@@ -23,8 +22,10 @@ pub const MAX_SECTIONS: usize = 64;
 const MAX_ENTRIES: usize = SECTION_BYTES / size_of::<Entry>() + 1;
 
 /// Consecutive sections of one shard. There is at least one.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Sections(#[borsh(deserialize_with = "at_most::<MAX_SECTIONS, _>")] pub Vec<Section>);
+///
+/// If any cause has a [step](Cause::step), the encoding is of version 2, and ends with that of each cause.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sections(pub Vec<Section>);
 
 /// A final block, or a part of a very large one. Every member divides a block in the same way.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,7 +56,7 @@ pub struct Entry {
     pub leg: u8,
 }
 
-/// A keyed request.
+/// A keyed request, as the cause of one of its records.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cause {
     /// The request's key.
@@ -64,11 +65,16 @@ pub struct Cause {
     pub second_key: Option<Key>,
     /// The first leg that the request paid, which gives the transfer its id.
     pub first: Option<OrderId>,
-    /// The hold that the request released or captured: its payer, its account and that account's nonce.
-    pub released: Option<(AccountId, OrderId)>,
+    /// The payer and the id of the hold that this record captures: it is a leg that was paid from the hold, or
+    /// the change of the hold that paid one.
+    pub captured: Option<(AccountId, OrderId)>,
     /// The caller's own bytes.
     #[borsh(deserialize_with = "at_most::<MAX_METADATA_BYTES, _>")]
     pub metadata: Vec<u8>,
+    /// The position of the step that left this record, if the request is an entry. It takes
+    /// [level 6](kedge_ledger::Level::EXPLICIT).
+    #[borsh(skip)]
+    pub step: Option<u8>,
 }
 
 impl Cause {
@@ -97,7 +103,7 @@ pub enum Fact {
     /// A nonce was cancelled.
     Cancelled(OrderId),
     /// A request used its key and did nothing, or a travelling entry was declined.
-    /// It has the leg that failed, if a leg did.
+    /// It has the [leg](kedge_ledger::Step::asked_leg) that failed, if a leg did.
     RequestDeclined(AccountId, Option<Leg>, Decline),
     /// A key of this account was cancelled.
     KeyCancelled(AccountId),
@@ -166,4 +172,62 @@ impl Section {
     }
 }
 
-formats!(Sections = "event-sections");
+impl Sections {
+    /// The same without the steps, which a reader from before level 6 cannot decode.
+    #[must_use]
+    pub fn without_steps(mut self) -> Self {
+        for cause in self.causes_mut().filter(|it| it.step.is_some()) {
+            Arc::make_mut(cause).step = None;
+        }
+        self
+    }
+
+    fn causes(&self) -> impl Iterator<Item = &Arc<Cause>> {
+        self.0.iter().flat_map(|it| &it.entries).flat_map(|it| &it.cause)
+    }
+
+    fn causes_mut(&mut self) -> impl Iterator<Item = &mut Arc<Cause>> {
+        self.0.iter_mut().flat_map(|it| &mut it.entries).flat_map(|it| &mut it.cause)
+    }
+
+    fn has_steps(&self) -> bool {
+        self.causes().any(|it| it.step.is_some())
+    }
+}
+
+/// [`Sections`] of version 1.
+#[derive(BorshDeserialize)]
+struct Stepless(#[borsh(deserialize_with = "at_most::<MAX_SECTIONS, _>")] Vec<Section>);
+
+impl BorshSerialize for Sections {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.serialize(writer)?;
+        if self.has_steps() {
+            self.causes().try_for_each(|cause| cause.step.serialize(writer))?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for Sections {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut sections = Self(Stepless::deserialize_reader(reader)?.0);
+        for cause in sections.causes_mut() {
+            Arc::make_mut(cause).step = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        let is_of_version_2 = sections.has_steps();
+        is_of_version_2.then_some(sections).ok_or_else(|| io::Error::other("no cause has a step"))
+    }
+}
+
+impl Versions for Sections {
+    fn own_version(&self) -> u8 {
+        if self.has_steps() { 2 } else { 1 }
+    }
+
+    fn read_earlier(version: u8, fields: &[u8]) -> Option<io::Result<Self>> {
+        (version == 1).then(|| borsh::from_slice(fields).map(|Stepless(it)| Self(it)))
+    }
+}
+
+formats!(Sections = "event-sections" versions 2);

@@ -3,9 +3,9 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Digest, KeyUse, MAX_STEPS, at_most};
+use kedge_ledger::{Digest, KeyUse, at_most};
 
-use crate::{Fate, KeyStatus};
+use crate::{Fate, KeyStatus, keys::MAX_OWN_RECORDS};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StatusTag {
@@ -75,7 +75,11 @@ impl BorshDeserialize for Fate {
             FateTag::UsedWithFullDigest => read_row(true, reader)?,
             FateTag::Unused => return Ok(Self::Unused(read(reader)?)),
         };
-        Ok(Self::Used { row, later: at_most::<MAX_STEPS, _>(reader)?, effects: read(reader)? })
+        Ok(Self::Used {
+            row,
+            later: at_most::<MAX_OWN_RECORDS, _>(reader)?,
+            effects: read(reader)?,
+        })
     }
 }
 

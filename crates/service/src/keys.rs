@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    AccountId, Batch, Debit, Digest, Epoch, Height, Home, Key, KeyUse, KeyedRequest, MAX_BATCH,
-    MAX_STEPS, MainHeight, Nonce, Order, OrderId, Outcome, Place, Record, Requested, ScopedKey,
-    Screened, Seen, ShardId, Side, Stamp, Stay, Step, Timestamp, Unused, at_most, formats,
+    AccountId, Batch, CallKind, Debit, Digest, Epoch, Height, Home, Key, KeyUse, KeyedRequest,
+    MAX_BATCH, MAX_STEPS, MainHeight, Nonce, Order, OrderId, Outcome, Place, Record, Requested,
+    ScopedKey, Screened, Seen, ShardId, Side, Stamp, Stay, Step, Timestamp, Unused, at_most,
+    formats,
 };
 
 use crate::Finality;
@@ -21,7 +22,7 @@ pub const MAX_KEYS: usize = 4096;
 /// The most places in one [`Query::Requests`](crate::Query::Requests).
 pub const MAX_PLACES: usize = 256;
 /// A step leaves two records at most, and an entry's stay ends with one more.
-const MAX_OWN_RECORDS: usize = 2 * MAX_STEPS + 1;
+pub(crate) const MAX_OWN_RECORDS: usize = 2 * MAX_STEPS + 1;
 
 /// The first byte of a second key that only notes what a teller's caller asked for.
 pub const FINGERPRINT_TAG: u8 = 0xf2;
@@ -73,6 +74,24 @@ impl KeySeries {
     /// The series of `key`.
     pub fn of(Key([shared @ .., _, _]): Key) -> Self {
         Self(shared)
+    }
+
+    /// How a [spelling](kedge_ledger::Remarks::spelling) ends that is to be found by its series. Members
+    /// must index alike, so only a ledger at [level 6](kedge_ledger::Level::EXPLICIT) has such spellings.
+    pub const SOUGHT: [u8; 2] = *b"ix";
+
+    /// The series by which a refund has noted how its call named the leg, if it is to be found by that.
+    pub fn noted_by(request: &KeyedRequest) -> Option<Self> {
+        let [shared @ .., high, low] = request.remarks.spelling?.0;
+        let is_refund = request.digest.kind() == Some(CallKind::Refund);
+        (is_refund && [high, low] == Self::SOUGHT).then_some(Self(shared))
+    }
+
+    /// The positions of those of a block's `records` whose requests may have [noted](Self::noted_by) a series.
+    pub fn may_be_noted(records: &[Record]) -> Vec<u32> {
+        let is_refund = |it: &Requested| it.digest.kind() == Some(CallKind::Refund);
+        let all = (0..=u32::MAX).zip(records);
+        all.filter(|(_, it)| it.requested().is_some_and(is_refund)).map(|(at, _)| at).collect()
     }
 
     /// The series of the second key that `record` has used, if it has used one. A fingerprint is in none.

@@ -38,6 +38,8 @@ pub enum Answer {
     Traced(Box<(Recorded, Transfer)>),
     /// The request that placed a hold.
     Placing(Box<Executed>),
+    /// The key under which a payee's call has its outcome, if such a call counts.
+    Noticed(Option<ScopedKey>),
     /// A leg's refunds.
     Refunds(Box<Refunds>),
     /// There is no outcome to give.
@@ -77,9 +79,9 @@ pub enum Status {
     Credited,
     /// The payer is debited, and some leg is between shards. Or an entry travels, and is undecided.
     InFlight,
-    /// No payee takes the money, and the payer has it all again.
+    /// No payee takes the money, and the payer has it all again. Nothing of the request stands.
     Returned,
-    /// Some legs are credited, and the payer has the others again.
+    /// The payer has some legs again, and the rest stands: another leg, or a change of a hold or an account.
     PartlyReturned,
     /// The key was cancelled before any payment used it.
     Cancelled,
@@ -178,6 +180,12 @@ pub enum Failure {
     /// The key has an outcome already, for other content.
     #[error("this key was already used for a different request from this account")]
     KeyReused,
+    /// A hold's payee has used the same key, and the caller has not said whose call it means.
+    #[error(
+        "a hold's payee has also made a call with this key, which may have paid. To ask about that, give \
+         the payee as `account`, and the `hold`. To learn the outcome of this account's own call, send it again"
+    )]
+    KeyShared,
     /// A read found nothing. An attempt that is on its way may yet use the key.
     #[error("there is no such transfer so far")]
     NotFound,
@@ -190,6 +198,9 @@ pub enum Failure {
     /// A payee of a split, a hold or an exchange could not be paid, so the request was not sent.
     #[error("payee {0} does not exist, is closed, or has another currency, so nothing was done")]
     NoSuchPayee(AccountId),
+    /// The same of the payee of the step at this position of an entry.
+    #[error("payee {1} does not exist, is closed, or has another currency, so nothing was done")]
+    NoPayeeInStep(u8, AccountId),
     /// That payer has had no hold with that id.
     #[error("there is no such hold")]
     NoSuchHold,

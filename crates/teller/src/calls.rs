@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Answer, Content, Failure, Time, WaitFor,
     backlog::{ShardBacklog, Traffic, WINDOW},
+    catalog::Payee,
     debits::Debits,
     dense::Slab,
     follow::Used,
@@ -57,6 +58,8 @@ pub(crate) struct Item {
     /// For its key and its second key, the epoch before which every home has said that it is unused.
     pub(crate) retraced: [Epoch; 2],
     pub(crate) has_checked_payees: bool,
+    /// Those that are looked for before it is sent.
+    pub(crate) payees: Box<[Payee]>,
     /// Why it is refused, unless its key turns out to be used.
     pub(crate) refusal: Option<Box<Failure>>,
     /// How many of its legs are being asked about.
@@ -228,6 +231,7 @@ impl Calls {
             clearance: None,
             earlier: None,
             has_checked_payees: false,
+            payees: Box::default(),
             retraced: Default::default(),
             refusal: None,
             asking: 0,

@@ -1,44 +1,66 @@
 //! Reading accounts and holds, and checking payees before a request is sent.
 
-use kedge_ledger::{Account, AccountId, CallKind, Currency, Home, Step};
+use kedge_ledger::{Account, AccountId, CallKind, Currency, Digest, Home, Leg, Step};
 use kedge_service::{Catalog, CatalogReply, HoldState, Holder, Naming, Reply, Request};
 
 use crate::{
     Answer, Event, Failure, Teller,
     calls::{End, Item, ItemId},
     inquiry::{Entry, Topic},
+    procedure::Running,
     task::Work,
 };
 
 /// Two members' answers about one thing. Where only one member is asked, it gives both.
 type Pair<T> = (Result<T, Home>, Result<T, Home>);
 
+/// An account that one of a request's steps pays, or holds money for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Payee {
+    pub(crate) step: u8,
+    pub(crate) account: AccountId,
+    pub(crate) currency: Currency,
+}
+
+impl Payee {
+    /// Those that must be looked for. Only its hold has a capture's, so those of the `captures` are given.
+    fn all_of(steps: &[Step], captures: &[Self], is_entry: bool) -> Vec<Self> {
+        let is_split = is_entry || steps.iter().filter(|it| it.pays()).count() > 1;
+        let named = (0..).zip(steps).filter(|(_, it)| is_split || !it.pays());
+        let named = named.filter_map(|(step, it)| {
+            let Leg { payee: account, currency, .. } = it.asked_leg()?;
+            Some(Self { step, account, currency })
+        });
+        // An account that the request reopens is in its own bucket, where the ledger checks it in its turn.
+        let is_reopened = |it: &Self| steps.contains(&Step::Close(it.account, false));
+        named.chain(captures.iter().copied()).filter(|it| !is_reopened(it)).collect()
+    }
+}
+
 impl Teller {
-    /// If a split's payee on another shard cannot be paid, only that leg comes back, and no shard checks
-    /// a hold's payee. So those are looked for first, wherever they are, since any bucket may move.
+    /// If a payee on another shard cannot be paid, only its leg comes back, and no shard checks a hold's payee.
+    /// So the payees of a split, a hold or an entry are looked for first, wherever they are, since any bucket
+    /// may move. A lone payment leaves nothing behind if it comes back, and goes on while that shard is down.
     pub(crate) fn check_payees(&mut self, id: ItemId) {
         let Some(item) = self.calls.get(id) else { return };
         let Some(request) = item.work.request() else { return };
-        if item.has_checked_payees || matches!(request.steps[..], [Step::Pay(_)]) {
+        let is_entry = request.digest.kind() == Some(CallKind::Entry);
+        if item.has_checked_payees || (!is_entry && matches!(request.steps[..], [Step::Pay(_)])) {
             return self.post(id);
         }
-        let is_entry = request.digest.kind() == Some(CallKind::Entry) && request.steps.len() > 1;
-        let is_split = is_entry || request.steps.iter().filter_map(Step::payee).count() > 1;
-        let is_reopened = |payee| request.steps.contains(&Step::Close(payee, false));
-        let is_doubtful = |step: &Step| match *step {
-            Step::Hold { leg, .. } => !is_reopened(leg.payee),
-            // It does not say its currency, so its procedure has looked.
-            Step::Capture { .. } => false,
-            _ => is_split && step.payee().is_some_and(|payee| !is_reopened(payee)),
-        };
-        let steps = (0..).zip(&request.steps);
-        let doubtful = Vec::from_iter(steps.filter(|(_, it)| is_doubtful(it)).map(|(at, _)| at));
+        let procedure = self.calls.parent_of(id).and_then(|it| self.procedures.get(&it));
+        let item = self.calls.get(id).expect("it was there just now");
+        let request = item.work.request().expect("it was there just now");
+        let captures = procedure.map(Running::captures).unwrap_or_default();
         // A closing stops an exchange by the height of its lookup, so each lookup needs a later look.
-        (item.asking, item.has_checked_payees) = (doubtful.len() as u8, !request.is_exchange());
-        if doubtful.is_empty() {
+        item.has_checked_payees = !request.is_exchange();
+        let payees = Payee::all_of(&request.steps, captures, is_entry);
+        let steps = Vec::from_iter(payees.iter().map(|it| it.step));
+        (item.asking, item.payees) = (steps.len() as u8, payees.into());
+        if steps.is_empty() {
             return self.post(id);
         }
-        doubtful.into_iter().for_each(|leg| self.enqueue(Topic::Payees, Entry { item: id, leg }));
+        steps.into_iter().for_each(|leg| self.enqueue(Topic::Payees, Entry { item: id, leg }));
     }
 
     pub(crate) fn handle_account(
@@ -87,7 +109,11 @@ impl Teller {
         }
         let (payee, currency) = item.payee(entry.leg).expect("it was asked about");
         if !found.is_some_and(|it| it.takes(currency)) {
-            return self.refuse_unless_used(entry.item, Failure::NoSuchPayee(payee));
+            let failure = match item.work.digest().and_then(Digest::kind) {
+                Some(CallKind::Entry) => Failure::NoPayeeInStep(entry.leg, payee),
+                _ => Failure::NoSuchPayee(payee),
+            };
+            return self.refuse_unless_used(entry.item, failure);
         }
         item.asking -= 1;
         if item.asking == 0 {
@@ -133,12 +159,6 @@ impl Item {
     }
 
     pub(crate) fn payee(&self, step: u8) -> Option<(AccountId, Currency)> {
-        match *self.work.request()?.steps.get(usize::from(step))? {
-            Step::Pay(leg) | Step::Hold { leg, .. } | Step::Compute { leg, .. } => {
-                Some((leg.payee, leg.currency))
-            }
-            Step::Sweep { payee, currency, .. } => Some((payee, currency)),
-            _ => None,
-        }
+        self.payees.iter().find(|it| it.step == step).map(|it| (it.account, it.currency))
     }
 }

@@ -1,9 +1,10 @@
 //! What a request asked for, with what only its records can tell.
 
 use kedge_ledger::{
-    AccountId, Currency, KeyedRequest, Leg, OrderId, Record, Step, Steps, Timestamp,
+    AccountId, Currency, Deed, HoldChange, KeyedRequest, Leg, OrderId, Record, Step, Steps,
+    Timestamp,
 };
-use kedge_service::{Deed, Effects, Hold, HoldChange, Recorded, fixed_leg};
+use kedge_service::{Effects, Hold, Recorded};
 
 use crate::{
     Kind,
@@ -37,6 +38,10 @@ struct Detail {
     /// The payees that its steps name.
     payees: Vec<AccountId>,
     leg_ids: Vec<OrderId>,
+    /// The hold that each leg was paid from. An entry that travels has none.
+    leg_holds: Vec<Option<OrderId>>,
+    /// Whether it did anything that stands even if every leg comes back.
+    outlasts_returns: bool,
     effects: Effects,
     binds: bool,
     /// Each later stay of a travelling entry that debited, with the position of its first leg.
@@ -68,33 +73,39 @@ impl Content {
         let KeyedRequest { mut steps, metadata, .. } = request;
         // A request that was declined has no records, and did nothing.
         let deed = Deed::of(&steps, &effects.records).unwrap_or_default();
-        let payments = Vec::from_iter(deed.legs().map(|(_, record)| record));
-        let is_about_a_hold = payments.is_empty() || deed.capture().is_some();
+        let legs = deed.legs();
+        let is_about_a_hold = legs.iter().all(|leg| leg.drawn.is_some());
         let kind = if kind == Kind::Capture && !is_about_a_hold { Kind::Update } else { kind };
         let step_of_hold = match kind {
             Kind::Entry => steps.iter().find(|step| matches!(step, Step::Hold { .. })).copied(),
             _ => steps.first().copied().filter(|_| is_about_a_hold),
         };
         let payees = payees_of(&steps).collect();
-        let leg_ids = deed.legs().map(|(leg, _)| leg.id()).collect();
-        for (step, (_, records)) in steps.iter_mut().zip(deed.steps()) {
-            if let [.., Record::Paid(it) | Record::Sent(it, _)] = records
-                && step.pays()
-            {
-                *step = Step::Pay(it.leg());
-            }
+        let outlasts_returns = steps.iter().any(Step::outlasts_a_return);
+        for leg in &legs {
+            steps[usize::from(leg.step)] = Step::Pay(leg.transfer.leg());
         }
-        steps.iter_mut().for_each(|step| *step = fixed_leg(*step).map_or(*step, Step::Pay));
+        steps.iter_mut().for_each(|step| *step = step.fixed_leg().map_or(*step, Step::Pay));
         // What the ledger lends to make a payment is no part of that.
         let mut effects = effects;
         effects.records.retain(|record| !matches!(record, Record::Lent(_)));
-        let (records, stays) = (effects.records.clone(), Vec::new());
-        let detail =
-            Detail { kind, refund_of, step_of_hold, payees, leg_ids, effects, binds, stays };
+        let records = effects.records.clone();
+        let detail = Detail {
+            kind,
+            refund_of,
+            step_of_hold,
+            payees,
+            leg_ids: legs.iter().map(|leg| leg.transfer.id()).collect(),
+            leg_holds: legs.iter().map(|leg| Some(leg.drawn?.hold)).collect(),
+            outlasts_returns,
+            effects,
+            binds,
+            stays: Vec::new(),
+        };
         let mut content =
             Self { detail: Some(Box::new(detail)), names, ..Self::plain(steps, metadata) };
         content.pass(&records, None);
-        (content, payments)
+        (content, legs.iter().map(|leg| leg.record).collect())
     }
 
     /// Takes in the legs of the stay that the last of `records` closes, if it closes one. It is `later` if
@@ -165,6 +176,16 @@ impl Content {
         self.detail.iter().flat_map(|detail| detail.leg_ids.iter().copied())
     }
 
+    /// The hold that the leg at `position` was paid from, if it is a capture.
+    pub fn hold_of_leg(&self, position: usize) -> Option<OrderId> {
+        *self.detail.as_ref()?.leg_holds.get(position)?
+    }
+
+    /// Whether it did anything that stands even if every leg comes back.
+    pub(crate) fn outlasts_returns(&self) -> bool {
+        self.detail.as_ref().is_some_and(|detail| detail.outlasts_returns)
+    }
+
     /// Each payee that it names, for a leg or for a hold.
     pub fn payees(&self) -> impl Iterator<Item = AccountId> {
         let of_plain = || payees_of(&self.steps).collect();
@@ -173,12 +194,12 @@ impl Content {
 
     /// The currency of its first amount, if it has any.
     pub fn currency(&self) -> Option<Currency> {
-        let of_step = |step: &Step| match *step {
-            Step::Pay(leg) | Step::Hold { leg, .. } => Some(leg.currency),
-            Step::Sweep { currency, .. } => Some(currency),
-            _ => None,
-        };
-        self.steps.iter().find_map(of_step).or_else(|| Some(self.hold_change()?.currency))
+        self.currencies().next().or_else(|| Some(self.hold_change()?.currency))
+    }
+
+    /// The currency of each payment that it made or asked for.
+    pub fn currencies(&self) -> impl Iterator<Item = Currency> + Clone {
+        self.steps.iter().filter_map(Step::asked_leg).map(|leg| leg.currency)
     }
 
     /// Takes it for a plain transfer, since it does not [pay back](crate::pays_back) what it claims to.
@@ -234,7 +255,7 @@ impl Content {
 
     /// When the hold that it adjusted is to end, if it set that.
     pub fn new_expiry(&self) -> Option<Timestamp> {
-        if let Step::Adjust { expires, .. } = self.step_of_hold()? { expires } else { None }
+        self.step_of_hold()?.new_expiry()
     }
 
     /// The payer of the hold that it made, changed or ended.

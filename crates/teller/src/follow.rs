@@ -497,7 +497,12 @@ impl Used {
             _ if self.journey.is_some() => Status::InFlight,
             (Outcome::Done { .. }, Some(kind)) if !kind.pays() && legs.is_empty() => Status::Done,
             (Outcome::Done { .. }, Some(_)) if legs.is_empty() => Status::Credited,
-            (Outcome::Done { .. }, _) => Status::of(&legs),
+            (Outcome::Done { .. }, _) => match Status::of(&legs) {
+                Status::Returned if content.as_ref().is_some_and(Content::outlasts_returns) => {
+                    Status::PartlyReturned
+                }
+                status => status,
+            },
             (Outcome::Declined { step, why }, _) => {
                 let leg = content.as_ref().map_or(step, |content| content.legs_before(step));
                 Status::Declined { leg, reason: why }

@@ -61,7 +61,7 @@ pub use marked::{FullId, Marked, OtherLedger};
 pub use procedure::{
     Adjustment, BadEntry, Capture, Captured, Change, CreditLine, Ending, FoundLeg, HoldId,
     HoldReport, Instruction, Keyed, Leftovers, LegId, MAX_REFUNDS, Manner, NewAccount, Refund,
-    Refunds, StepFlaw, Unrefundable, account_name, naming,
+    Refunds, StepFlaw, Unrefundable, account_name, key_of_payee, naming,
 };
 pub use stages::{Part, Spread, Stage, Stages};
 pub use task::{Call, InvalidPayment, Payment, Payout, Task, WaitFor};

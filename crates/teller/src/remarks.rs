@@ -1,13 +1,13 @@
 //! What a call said that its steps do not show, and how a request is signed with that.
 
-use kedge_ledger::{Assumption, Key, KeyedRequest, Level, Remarks, Spelling};
-use kedge_service::Naming;
+use kedge_ledger::{Assumption, Key, KeyedRequest, Level, OrderId, Remarks, Spelling};
+use kedge_service::{KeySeries, Naming};
 
 use crate::{
-    Content, Task, Teller,
+    Content, LegId, Task, Teller,
     calls::ItemId,
     fingerprint::Fingerprint,
-    kind::{own_key, shortened},
+    kind::{own_key, refund_key, shortened},
     procedure::Procedure,
     task::Work,
 };
@@ -43,6 +43,24 @@ impl Task {
         self
     }
 
+    /// The same refund, whose request notes that its caller named the leg by this `id`, on a ledger at
+    /// `level`. Only a transfer's block says which leg has a position, and a resend may not be able to read it.
+    #[must_use]
+    pub fn naming_leg(mut self, id: LegId, level: Level) -> Self {
+        if let (Work::Run(Procedure { likeness: Some(likeness), .. }), Some(_)) =
+            (&mut self.0, id.position)
+        {
+            let mut note = [0; 16];
+            let (series, ending) = note.split_at_mut(size_of::<KeySeries>());
+            series.copy_from_slice(&id.series().0);
+            if level >= Level::EXPLICIT {
+                ending.copy_from_slice(&KeySeries::SOUGHT);
+            }
+            likeness.spelling = Some(Spelling(note));
+        }
+        self
+    }
+
     /// The same payment or sweep. If its currency `is_assumed` and is not its payer's, it leaves its key
     /// free, and fails with [`CurrencyNeeded`](crate::Failure::CurrencyNeeded).
     #[must_use]
@@ -54,7 +72,23 @@ impl Task {
     }
 }
 
+impl LegId {
+    /// The series by which members find a refund that has named its leg so. It must never change.
+    pub fn series(self) -> KeySeries {
+        KeySeries::of(match self.position {
+            None => refund_key(self.transfer, 0),
+            Some(position) => own_key("leg", &(self.transfer, position)),
+        })
+    }
+}
+
 impl Content {
+    /// The leg that it claims to refund, if its call is known to have [named](Task::naming_leg) that by `id`.
+    pub fn leg_named(&self, id: LegId) -> Option<OrderId> {
+        let &NotedNames::InRemarks(Spelling(note)) = self.names.as_deref()? else { return None };
+        self.refund_of().filter(|_| KeySeries::of(Key(note)) == id.series())
+    }
+
     /// Whether the call that used `key` is known to have [spelled](Task::spelling) its `accounts` so.
     pub fn has_spelling(&self, key: Key, accounts: &[Naming]) -> bool {
         let spelling = spelling_of(key, accounts);

@@ -7,9 +7,9 @@ use kedge_ledger::{
     MAX_METADATA_BYTES, MAX_STEPS, OrderId, Record, Reference, ScopedKey, ShardId, Step, Steps,
     Timestamp,
 };
-use kedge_service::{Executed, KeySeries, Naming, Recorded, Request};
+use kedge_service::{Executed, Naming, Recorded, Request};
 
-use crate::{Keyed, Kind, LegId, kind::refund_key, procedure::Procedure};
+use crate::{Keyed, Kind, procedure::Procedure};
 
 /// Tasks that are answered together. They are neither atomic nor ordered.
 #[derive(Clone, Debug)]
@@ -262,15 +262,6 @@ impl Task {
 
     fn write(id: ScopedKey, steps: Steps, deadline: Option<Timestamp>, metadata: Vec<u8>) -> Self {
         Self(Work::Write(KeyedRequest::payment(id, steps, deadline, metadata)))
-    }
-}
-
-impl LegId {
-    /// The leg and its refunds' second keys, if the transfer is named by its first leg, as answers name it.
-    pub fn presumed(self) -> (OrderId, KeySeries) {
-        let nonce = self.transfer.nonce.plus(self.position.unwrap_or(0).into());
-        let leg = OrderId { nonce, ..self.transfer };
-        (leg, KeySeries::of(refund_key(leg, 0)))
     }
 }
 

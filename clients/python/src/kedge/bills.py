@@ -1,63 +1,73 @@
 """What a payer's statement says of one reference."""
 
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 
-from .model import Record, Transfer
+from .errors import ReadFailed
+from .model import HoldChange, Record, Transfer
+
+DEBITS = ("paid", "sent", "debited")
 
 
 def find_payments(
-    bill: Transfer, records: Iterable[Record], is_hold: Callable[[int], bool]
+    bill: Transfer,
+    records: Iterable[Record],
+    is_hold: Callable[[int], bool],
+    change_at: Callable[[Transfer], HoldChange],
 ) -> tuple[list[Transfer], dict[int, bool]]:
-    """The transfers that have paid the bill's reference, and whether each nonce seen is final."""
-    paid: list[Transfer] = []
+    """The transfers that have paid the bill's reference, and whether each nonce seen is final.
+
+    A hold looks like a payment, and has paid only by its captures. `change_at` tells those, given
+    a payment from the hold's account. It raises if the only answer is a hold that is still open.
+    """
     seen: dict[int, bool] = {}
-    holds = _Holds(bill)
+    search = _Search(bill, is_hold, change_at)
     for record in records:
-        holds.note(record)
-        transfer = record.transfer
-        order = transfer or record
-        if order.payer != bill.payer:
-            continue
-        if record.kind in ("paid", "sent", "declined", "cancelled") and order.nonce is not None:
+        order = record.transfer or record
+        is_order = record.kind in (*DEBITS, "declined", "cancelled")
+        if is_order and order.payer == bill.payer and order.nonce is not None:
             seen[order.nonce] = record.anchored_height is not None
-        if transfer and transfer.reference == bill.reference:
-            if record.kind in ("paid", "sent"):
-                paid.append(transfer)
-            elif record.repays_payer and transfer in paid:
-                paid.remove(transfer)
-    return [it for it in paid if not (holds.is_repaid(it) and is_hold(it.payee))], seen
+        if record.transfer:
+            search.note(record, record.transfer)
+    return search.payments(), seen
 
 
-class _Holds:
-    """A hold looks like a payment. It has paid nobody if it is released, or its capture came back."""
+@dataclass
+class _Search:
+    bill: Transfer
+    is_hold: Callable[[int], bool]
+    change_at: Callable[[Transfer], HoldChange]
+    #: By nonce, the debits that are for the bill, and have not come back.
+    debits: dict[int, tuple[str, Transfer]] = field(default_factory=dict)
+    #: The accounts that keep open holds for the bill.
+    held_in: set[int] = field(default_factory=set)
+    #: The nonces of the legs that were paid from such holds.
+    captures: set[int] = field(default_factory=set)
 
-    def __init__(self, bill: Transfer) -> None:
-        self._bill = bill
-        self._last_to: dict[int, Transfer] = {}
-        # By the nonce of each payment of the bill that its payee has given back: the nonces of the
-        # capture's legs that are still out. A capture pays in the block's very next records.
-        self._legs: dict[int, set[int]] = {}
-        self._next_leg: tuple[tuple[int, str], set[int]] | None = None
-
-    def note(self, record: Record) -> None:
-        awaited, self._next_leg = self._next_leg, None
-        if (transfer := record.transfer) is None:
+    def note(self, record: Record, transfer: Transfer) -> None:
+        if transfer.payer in self.held_in and record.kind == "paid":
+            change = self.change_at(transfer)
+            self.captures.update(change.captures)
+            if change.left == 0:
+                self.held_in.remove(transfer.payer)
+        elif transfer.payer != self.bill.payer:
             return
-        height, index = record.place.split(".")
-        following = (record.shard, f"{height}.{int(index) + 1}")
-        if transfer.payer != self._bill.payer:
-            held = self._last_to.pop(transfer.payer, None)
-            if held and held.reference == self._bill.reference:
-                self._next_leg = (following, self._legs.setdefault(held.nonce, set()))
-        elif record.kind in ("paid", "sent"):
-            if record.kind == "paid":
-                self._last_to[transfer.payee] = transfer
-            if awaited and awaited[0] == (record.shard, record.place):
-                awaited[1].add(transfer.nonce)
-                self._next_leg = (following, awaited[1])
         elif record.repays_payer:
-            for legs in self._legs.values():
-                legs.discard(transfer.nonce)
+            self.debits.pop(transfer.nonce, None)
+        elif record.kind in DEBITS and self._is_for_bill(transfer):
+            if record.kind == "paid" and self.is_hold(transfer.payee):
+                self.held_in.add(transfer.payee)
+            else:
+                self.debits[transfer.nonce] = (record.kind, transfer)
 
-    def is_repaid(self, payment: Transfer) -> bool:
-        return self._legs.get(payment.nonce) == set()
+    def _is_for_bill(self, transfer: Transfer) -> bool:
+        return transfer.reference == self.bill.reference or transfer.nonce in self.captures
+
+    def payments(self) -> list[Transfer]:
+        paid = [transfer for kind, transfer in self.debits.values() if kind != "debited"]
+        if not paid and self.debits:
+            leg = f"{self.bill.payer}/{min(self.debits)}"
+            raise ReadFailed("in_entry", f"{leg} is for this bill, in an entry across buckets")
+        if not paid and self.held_in:
+            raise ReadFailed("held", "the bill's money is held; capture or release that hold")
+        return paid

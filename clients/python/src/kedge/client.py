@@ -364,12 +364,14 @@ class Client:
 
         It reads the whole statement, with the client's `timeout` for each page. If some orders are
         pruned, or came before a restore, and the rest have not paid it, it raises `NotKept`.
+        While the bill's money is in a hold that has paid nobody, it raises `ReadFailed`.
         """
         if not any(bill.reference):
             raise InvalidArgument("a bill needs a reference, to be known by")
         nonce, deadline = self.account(bill.payer).nonce, None
         while True:
-            paid, seen = find_payments(bill, self._kept_records(bill.payer), self._is_hold)
+            records = self._kept_records(bill.payer)
+            paid, seen = find_payments(bill, records, self._is_hold, self._change_at)
             chosen = paid[0].nonce if paid else nonce
             if all(is_final for it, is_final in seen.items() if it < chosen):
                 break
@@ -411,6 +413,12 @@ class Client:
     def _is_hold(self, account: int) -> bool:
         terms = self.account(account).terms
         return terms is not None and terms.role == "hold"
+
+    def _change_at(self, back: Transfer) -> model.HoldChange:
+        call = Call(f"payments/{back.payer}/{back.nonce}", query={"level": WHOLE_LEVEL})
+        if change := self._read(call, Payment, None).hold_change:
+            return change
+        raise ReadFailed("unavailable", f"what became of the hold in {back.payer} cannot be read")
 
     def _kept_records(self, account: int) -> Iterator[model.Record]:
         path, cursor = f"accounts/{account}/statement", BEGINNING

@@ -2,6 +2,7 @@
 
 mod closings;
 mod events;
+mod holds;
 mod refunds;
 
 use std::{

@@ -104,7 +104,14 @@ async fn events_add_up_to_every_balance_and_each_credit_follows_its_debit_with_i
             *balance += event.change().unwrap_or(0);
             assert!(*balance >= 0, "{event:?}");
             // Each request has its key as its metadata, and each stranger's void copy has not.
-            assert!(event.cause.iter().all(|cause| cause.metadata == cause.key.key.0));
+            // A stranger that releases a hold puts no words into its payer's event.
+            if let Some(cause) = &event.cause {
+                let is_foreign =
+                    matches!(event.fact, Fact::Released(it) if it.payee != cause.key.scope);
+                assert!(
+                    cause.metadata == cause.key.key.0 || is_foreign && cause.metadata.is_empty()
+                );
+            }
             let request = (event.cause.clone(), event.leg);
             match (event.kind(), &event.fact) {
                 (Kind::Debited, Fact::Paid(it) | Fact::Sent(it)) => {

@@ -81,3 +81,20 @@ async fn a_hold_has_one_id_from_its_start_to_its_capture_though_its_slot_was_use
     assert!(events[3..].iter().all(|(_, data)| data["transfer"] == "0-2"));
     assert_eq!(events[5].1["metadata"], "not \u{fffd} JSON");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_release_has_its_requests_metadata_unless_a_stranger_could_have_made_it() {
+    let leg = Leg { currency: DOLLARS, ..leg(2 * STRIDE, 1, 50) };
+    let hold = |nonce| OrderId { payer: account(3 * STRIDE), nonce: Nonce(nonce) };
+    let (amount, expires) = (Some(Amount::ZERO), None);
+    let by_owner = Step::Adjust { hold: hold(1), payer_slot: 2, amount, expires, may_grow: false };
+    let events = told(|history| {
+        for release in [Step::Release(hold(0)), by_owner] {
+            run(history, b"", [Step::Hold { leg, expires: Timestamp(9) }]);
+            run(history, b"7", [release]);
+        }
+    });
+    let events = events.await;
+    let releases = events.iter().filter(|(kind, _)| kind == "hold.released");
+    assert!(releases.map(|(_, data)| &data["metadata"]).eq([&Value::Null, &json!(7)]));
+}

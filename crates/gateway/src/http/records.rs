@@ -54,6 +54,19 @@ pub(super) struct Payment {
     /// Where the money ended up, once it has, if it left the payer's shard.
     #[serde(skip_serializing_if = "Option::is_none")]
     delivery: Option<Record>,
+    /// Only in a read, and only if the payer is a hold's account: what was done to that hold. It is also absent
+    /// if the block cannot be read just now, which says nothing about the hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold_change: Option<HoldChange>,
+}
+
+/// A hold's account gives all that it has back to the hold's payer at each change, and at its end.
+#[derive(Serialize, ToSchema)]
+struct HoldChange {
+    /// What the hold has from then on. Zero means that it has ended.
+    left: Amount,
+    /// The nonces of the payer's payments that were captured from the hold by this change.
+    captures: Vec<u64>,
 }
 
 impl From<proto::Payment> for Payment {
@@ -64,6 +77,8 @@ impl From<proto::Payment> for Payment {
             replayed: payment.replayed,
             record: payment.record.map(Into::into),
             delivery: payment.delivery.map(Into::into),
+            hold_change: (payment.hold_change)
+                .map(|it| HoldChange { left: Amount(it.left), captures: it.captures }),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod account;
 mod debts;
+mod deed;
 mod digest;
 mod entry;
 mod key;
@@ -23,6 +24,7 @@ mod travel;
 
 pub use account::*;
 pub use debts::*;
+pub use deed::*;
 pub use digest::*;
 pub use entry::*;
 pub use key::*;

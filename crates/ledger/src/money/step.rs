@@ -1,6 +1,9 @@
 //! What can be told of a [`Step`] without running it.
 
-use crate::{AccountId, BucketId, Leg, Level, Measure, Name, OrderId, PublicKey, Step};
+use crate::{
+    AccountId, Amount, BucketId, Leg, Level, Measure, Name, OrderId, PublicKey, Step, StepSet,
+    Timestamp,
+};
 
 impl Step {
     /// How many of a block's operations `steps` take up. A capture that pays looks at three accounts.
@@ -114,6 +117,65 @@ impl Step {
         self.payee().is_some() || matches!(self, Self::Capture { to: None, .. })
     }
 
+    /// The payment that it makes, if that has the amount as it is given.
+    pub fn fixed_leg(&self) -> Option<Leg> {
+        if let Self::Pay(leg) | Self::Compute { leg, measure: Measure::Forced, less: StepSet(0) } =
+            *self
+        {
+            return Some(leg);
+        }
+        None
+    }
+
+    /// The payment that it asks to make or to hold. An amount that it has to work out is zero here. A capture
+    /// has none, since only its hold has the currency.
+    pub fn asked_leg(&self) -> Option<Leg> {
+        match *self {
+            Self::Pay(leg) | Self::Hold { leg, .. } => Some(leg),
+            Self::Compute { leg, .. } => {
+                self.fixed_leg().or(Some(Leg { amount: Amount::ZERO, ..leg }))
+            }
+            Self::Sweep { payer, payee, currency, reference } => {
+                Some(Leg { payer, payee, currency, amount: Amount::ZERO, reference })
+            }
+            Self::Release(_)
+            | Self::Limit { .. }
+            | Self::Rekey(..)
+            | Self::Open { .. }
+            | Self::Freeze(..)
+            | Self::Close(..)
+            | Self::RemoteDebits(..)
+            | Self::Max(..)
+            | Self::Min(..)
+            | Self::Convert { .. }
+            | Self::Check { .. }
+            | Self::OpenChild { .. }
+            | Self::Adjust { .. }
+            | Self::Capture { .. } => None,
+        }
+    }
+
+    /// Whether something that it did stands even if its leg, should it have one, comes back.
+    pub fn outlasts_a_return(&self) -> bool {
+        match self {
+            Self::Pay(_) | Self::Sweep { .. } | Self::Compute { .. } | Self::Check { .. } => false,
+            Self::Hold { .. }
+            | Self::Release(_)
+            | Self::Limit { .. }
+            | Self::Rekey(..)
+            | Self::Open { .. }
+            | Self::Freeze(..)
+            | Self::Close(..)
+            | Self::RemoteDebits(..)
+            | Self::Max(..)
+            | Self::Min(..)
+            | Self::Convert { .. }
+            | Self::OpenChild { .. }
+            | Self::Adjust { .. }
+            | Self::Capture { .. } => true,
+        }
+    }
+
     /// Whether it is a [forced](Measure::Forced) payment.
     pub fn is_forced(&self) -> bool {
         matches!(self, Self::Compute { measure: Measure::Forced, .. })
@@ -127,6 +189,12 @@ impl Step {
             return Some(hold);
         }
         None
+    }
+
+    /// The time at which it has a hold end, if it adjusts that. A hold that it releases has no such time.
+    pub fn new_expiry(&self) -> Option<Timestamp> {
+        let Self::Adjust { amount, expires, .. } = *self else { return None };
+        expires.filter(|_| amount != Some(Amount::ZERO))
     }
 
     /// Whether it makes an account or a hold, in a slot that the leader deals.

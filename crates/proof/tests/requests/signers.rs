@@ -4,7 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use kedge_service::{Deed, Section};
+use kedge_ledger::{Deed, HoldChange};
+use kedge_service::Section;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -168,22 +169,29 @@ impl Run {
 
     /// Legs and loans explain every change of funds, and a capture spends only its hold.
     fn check_deed(&mut self, deed: &Deed, before: &View, after: &View) {
+        let legs = deed.legs();
         for (id, _) in after.customers() {
             let is_limit = |step: &&(Step, _)| matches!(step.0, Step::Limit { .. });
             let loans = deed.steps().iter().filter(is_limit).flat_map(|step| step.1);
             let borrowed: i128 = loans.map(|record| record.change_to(id)).sum();
             let change = after.funds(id) - before.funds(id) - borrowed;
-            let paid: i128 = deed.legs().map(|(_, record)| record.change_to(id)).sum();
+            let paid: i128 = legs.iter().map(|leg| leg.record.change_to(id)).sum();
             assert_eq!(paid, change, "{id} in {deed:?}");
-            if let Some(release) = deed.capture() {
-                let held =
-                    if id == release.payer { before.0[&release.hold.payer].balance.0 } else { 0 };
-                assert!(-change <= i128::from(held), "{id} in {deed:?}");
+        }
+        let changes = deed.steps().iter().filter_map(|&(step, own)| HoldChange::of(step, own));
+        for (hold, payer) in changes.clone().map(|it| (it.hold, it.payer)) {
+            let drawn = legs.iter().filter(|leg| leg.drawn.is_some_and(|it| it.hold == hold));
+            let captured: u64 = drawn.clone().map(|leg| leg.transfer.amount.0).sum();
+            let own = changes.clone().filter(|it| it.hold == hold);
+            let left: u64 = own.map(|it| it.before.0.saturating_sub(it.after.0)).sum();
+            assert!(captured <= left, "{hold} in {deed:?}");
+            assert!(drawn.clone().all(|leg| leg.transfer.payer == payer), "{hold} in {deed:?}");
+            if captured > 0 {
                 self.seen.insert("a capture");
             }
         }
-        let has_legs = deed.legs().next().is_some();
-        if has_legs && deed.hold_change().is_some() && deed.capture().is_none() {
+        let has_legs = !legs.is_empty();
+        if changes.count() > 0 && legs.iter().any(|leg| leg.drawn.is_none()) {
             self.seen.insert("a release beside a payment");
         }
         if has_legs && deed.steps().iter().any(|(_, records)| records.is_empty()) {

@@ -6,13 +6,13 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, Amount, Block, Delivery, Input, KeyedRequest, MainHeight, Nonce, Note, Order,
-    OrderId, Outcome, Piece, Place, Receipt, Record, Screened, Stamp, Stay, StayEnd, Step,
-    StepState, Transfer,
+    AccountId, Amount, Block, CallKind, Deed, Delivery, HoldChange, Input, KeyedRequest,
+    MainHeight, Nonce, Note, Order, OrderId, Outcome, Piece, Place, Receipt, Record, Screened,
+    Stamp, Stay, StayEnd, Step, StepState, Transfer,
 };
 
 use super::{Alteration, Cause, Entry, Fact, Held, SECTION_BYTES, Section};
-use crate::{Deed, HoldChange, entry_id, fixed_leg, refund_claim};
+use crate::{entry_id, refund_claim};
 
 impl Section {
     /// The section of `block` that starts at its record `first`. It is `None` if the block's
@@ -82,9 +82,9 @@ impl<'a> Reading<'a> {
                 let start = before.len().saturating_sub(stay.own(before).len());
                 let own = &self.block.records[start..=before.len()];
                 let (key, first, second_key) = (stay.id, entry_id(own), Some(Cause::PARTIAL));
-                let cause = Cause { key, second_key, first, released: None, metadata: Vec::new() };
-                let (cause, own) = (Some(Arc::new(cause)), self.stay(start, own).into_iter());
-                entries.extend(own.rev().map(|it| Entry { cause: cause.clone(), ..it }));
+                let (captured, metadata, step) = (None, Vec::new(), Some(0));
+                let cause = Arc::new(Cause { key, second_key, first, captured, metadata, step });
+                entries.extend(self.stay(&cause, start, own).into_iter().rev());
                 rest = &before[..start];
                 continue;
             }
@@ -97,11 +97,9 @@ impl<'a> Reading<'a> {
             rest = &before[..before.len().saturating_sub(own.len())];
             let request = requests.find(|request| request.id == requested.id)?;
             let first = entries.len();
-            let cause =
-                self.request(request, requested.outcome, (rest.len(), own), &mut entries)?;
+            self.request(request, requested.outcome, (rest.len(), own), &mut entries)?;
             entries[first..].reverse();
             for entry in &mut entries[first..] {
-                entry.cause = Some(cause.clone());
                 self.note_hold(&mut entry.fact)?;
             }
         }
@@ -147,12 +145,11 @@ impl<'a> Reading<'a> {
     }
 
     /// The entries of a travelling entry's stay, whose records begin at `start`, oldest first.
-    fn stay(&self, start: usize, records: &[Record]) -> Vec<Entry> {
+    fn stay(&self, cause: &Arc<Cause>, start: usize, records: &[Record]) -> Vec<Entry> {
         let Some((Record::Stayed(stay), own)) = records.split_last() else { return Vec::new() };
         let states = Vec::from_iter(stay.steps(own).map(|(state, _)| state));
-        let leg_of = |state: &StepState| match *state {
-            StepState::Pending(Step::Pay(leg)) => Some(leg),
-            _ => state.leg().map(Transfer::leg),
+        let leg_of = |state: &StepState| {
+            state.leg().map(Transfer::leg).or_else(|| state.pending()?.asked_leg())
         };
         let legs_before = |step| states.iter().take(step).filter_map(leg_of).count() as u8;
         let entry = |(record, index): (&Record, usize)| {
@@ -167,7 +164,8 @@ impl<'a> Reading<'a> {
                 }
                 _ => return None,
             };
-            Some(self.entry(index, fact, legs_before(step)))
+            let cause = Some(at_step(cause, step as u8, None));
+            Some(Entry { cause, ..self.entry(index, fact, legs_before(step)) })
         };
         records.iter().zip(start..).filter_map(entry).collect()
     }
@@ -179,44 +177,52 @@ impl<'a> Reading<'a> {
         outcome: Outcome,
         (start, own): (usize, &[Record]),
         entries: &mut Vec<Entry>,
-    ) -> Option<Arc<Cause>> {
+    ) -> Option<()> {
         let (key, metadata) = (request.id, request.metadata.clone());
         let second_key =
             refund_claim(request).map(|(key, _)| key).filter(|&it| it != Cause::PARTIAL);
-        let cause = Cause { key, second_key, first: None, released: None, metadata };
+        let step = (request.digest.kind() == Some(CallKind::Entry)).then_some(0);
+        let whole = Cause { key, second_key, first: None, captured: None, metadata, step };
         if let Outcome::Declined { step, why } = outcome {
-            let is_leg = |step: &&Step| fixed_leg(**step).is_some();
-            let earlier_legs = request.steps.iter().take(step.into()).filter(is_leg).count();
-            let leg = match request.steps.get(usize::from(step)) {
-                Some(&Step::Hold { leg, .. }) => Some(leg),
-                step => step.copied().and_then(fixed_leg),
-            };
+            let earlier_legs = request.steps.iter().take(step.into()).filter(|it| it.pays());
+            let leg = request.steps.get(usize::from(step)).and_then(Step::asked_leg);
             let fact = Fact::RequestDeclined(key.scope, leg, why);
-            entries.push(self.entry(start, fact, earlier_legs as u8));
-            return Some(Arc::new(cause));
+            let cause = Some(at_step(&Arc::new(whole), step, None));
+            entries.push(Entry { cause, ..self.entry(start, fact, earlier_legs.count() as u8) });
+            return Some(());
         }
         if request.steps.is_empty() {
-            entries.push(self.entry(start, Fact::KeyCancelled(key.scope), 0));
+            let cause = Some(Arc::new(whole));
+            entries.push(Entry { cause, ..self.entry(start, Fact::KeyCancelled(key.scope), 0) });
+            return Some(());
+        }
+        if let [.., Record::Stayed(_)] = own {
+            let cause = Arc::new(Cause { first: entry_id(own), ..whole });
+            entries.extend(self.stay(&cause, start, own));
+            return Some(());
         }
 
-        if let [.., Record::Stayed(_)] = own {
-            entries.extend(self.stay(start, own));
-            return Some(Arc::new(Cause { first: entry_id(own), ..cause }));
-        }
-        let (deed, mut indexes, mut leg) = (Deed::of(&request.steps, own)?, start.., 0u8);
-        for &(step, records) in deed.steps() {
+        let deed = Deed::of(&request.steps, own)?;
+        let (legs, mut indexes) = (deed.legs(), start..);
+        let whole = Arc::new(Cause { first: legs.first().map(|it| it.transfer.id()), ..whole });
+        for (position, &(step, records)) in (0..=u8::MAX).zip(deed.steps()) {
             let change = HoldChange::of(step, records);
+            let captured = legs.iter().find_map(|leg| {
+                let draw = leg.drawn.filter(|it| [it.step, leg.step].contains(&position))?;
+                Some((leg.transfer.payer, draw.hold))
+            });
+            let mut cause = at_step(&whole, position, captured);
+            // Anybody can release a hold that has expired, and must not put words into its payer's event.
+            if matches!(step, Step::Release(_)) && change.is_some_and(|it| it.payer != key.scope) {
+                Arc::make_mut(&mut cause).metadata.clear();
+            }
+            let leg = legs.partition_point(|it| it.step < position) as u8;
             for (&record, index) in records.iter().zip(&mut indexes) {
                 let Some(fact) = fact_of(step, change, record) else { continue };
-                let is_leg = matches!(fact, Fact::Paid(_) | Fact::Sent(_));
-                entries.push(self.entry(index, fact, leg));
-                leg = leg.saturating_add(is_leg.into());
+                entries.push(Entry { cause: Some(cause.clone()), ..self.entry(index, fact, leg) });
             }
         }
-        let first = deed.legs().next().map(|(leg, _)| leg.id());
-        let release = if first.is_some() { deed.capture() } else { deed.hold_change() };
-        let released = release.map(|it| (it.payer, it.hold));
-        Some(Arc::new(Cause { first, released, ..cause }))
+        Some(())
     }
 
     /// No record of a new hold has its account's nonce. The hold's first change, or its end, takes that
@@ -236,6 +242,15 @@ impl<'a> Reading<'a> {
     }
 }
 
+/// The cause of the records of one step of the `whole` request. Only an entry's steps are its caller's.
+fn at_step(whole: &Arc<Cause>, step: u8, captured: Option<(AccountId, OrderId)>) -> Arc<Cause> {
+    let step = whole.step.and(Some(step));
+    if (step, captured) == (whole.step, whole.captured) {
+        return whole.clone();
+    }
+    Arc::new(Cause { step, captured, ..Cause::clone(whole) })
+}
+
 /// What one of the records of `step` did. The opening of a hold's account is no news, and the two
 /// payments of a `change` that a hold outlasts are one fact.
 fn fact_of(step: Step, change: Option<HoldChange>, record: Record) -> Option<Fact> {
@@ -245,8 +260,7 @@ fn fact_of(step: Step, change: Option<HoldChange>, record: Record) -> Option<Fac
                 .then_some(Fact::Released(Transfer { nonce: hold.nonce, ..it }));
         }
         if it.payee == hold.payer {
-            let expires = if let Step::Adjust { expires, .. } = step { expires } else { None };
-            return Some(Fact::Adjusted(Box::new((change, expires))));
+            return Some(Fact::Adjusted(Box::new((change, step.new_expiry()))));
         }
     }
     Some(match (step, record) {

@@ -17,7 +17,7 @@ use super::{
     Caller, Problem,
     bounded::Head,
     fields::{Code, Field, Text, not_null},
-    holds::{DEFAULT_LIFETIME_S, lifetime_s},
+    holds::{DEFAULT_LIFETIME_S, key_for, lifetime_s},
     limits::Floor,
     parse,
     writes::{Names, currency_in, write_request},
@@ -138,9 +138,9 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let accounts = steps.iter().map(StepRequest::asker).chain(payees.iter().copied()).collect();
     let names = caller.names_with_parents(accounts, steps.len()).await;
     let askers = each(&steps, |step| names.subject(&caller, step.asker()))?;
-    let (scope, keyed) = match steps[0].hold() {
-        Some((hold, by)) => (hold.payer, keyed.by(by.map(|_| askers[0]))),
-        None => (askers[0], keyed),
+    let id = match steps[0].hold() {
+        Some((hold, by)) => key_for((hold, by.map(|_| askers[0])), keyed.key),
+        None => ScopedKey { scope: askers[0], key: keyed.key },
     };
     for (hold, _) in steps.iter().filter_map(StepRequest::hold) {
         caller.ensure_shown(hold.payer).await?;
@@ -156,7 +156,6 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
             step.into_iter().fold(Problem::malformed(why), |it, step| it.in_step(step.into()))
         })
     };
-    let id = ScopedKey { scope, key: keyed.key };
     let mut answer = caller.write_to(id, (&names, &payees), make).await;
     let by_payee =
         |(step, &by): (&StepRequest, _)| step.hold().and_then(|it| it.1.and(Some((it.0, by))));

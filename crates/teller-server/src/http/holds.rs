@@ -9,22 +9,20 @@ use futures_util::{
     stream,
 };
 use kedge_events::decode_metadata;
-use kedge_ledger::{
-    AccountId, Amount, Currency, KeyedRequest, Leg, MAX_STEPS, OrderId, Reference, ScopedKey, Step,
-    Timestamp,
-};
-use kedge_service::{Arrival, Executed, Hold, Mark, Naming, Selection};
+use kedge_ledger::{AccountId, Amount, Currency, Key, Leg, MAX_STEPS, Reference, ScopedKey};
+use kedge_service::{Arrival, Hold, Mark, Naming, Selection};
 use kedge_teller::{
     Adjustment, Answer, Capture, Captured, Ending, Failure, FullId, HoldId, HoldReport, Manner,
-    Marked, Status, Task, Transfer, TransferId,
+    Marked, Status, Task, Transfer, TransferId, key_of_payee,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
 use super::{
     Caller, Problem, Reason,
     fields::{Code, Text, page_limit, rfc_3339},
+    placings::{Placing, Unread},
     respond,
     transfers::LegRequest,
     views::TRANSFER_BYTES,
@@ -129,13 +127,6 @@ struct Written {
     replayed: bool,
 }
 
-/// What the request that placed a hold said.
-struct Placing {
-    leg: Leg,
-    expires: Timestamp,
-    metadata: Vec<u8>,
-}
-
 #[derive(Serialize)]
 struct HoldList<'a> {
     holds: Vec<HoldView<'a>>,
@@ -152,6 +143,11 @@ pub(super) fn lifetime_s(given: Option<u64>) -> Result<Option<u64>, Problem> {
         )));
     }
     Ok(given)
+}
+
+/// The key under which a call about a hold runs, which may be `by` its payee.
+pub(super) fn key_for((hold, by): (HoldId, Option<AccountId>), key: Key) -> ScopedKey {
+    ScopedKey { scope: hold.payer, key: by.map_or(key, |payee| key_of_payee(payee, key)) }
 }
 
 pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
@@ -180,11 +176,11 @@ pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
         ));
     }
     let (hold, by) = caller.hold_in_path(by).await?;
-    let (manner, keyed) = (Manner { keep: keep == Some(true), by }, keyed.by(by));
+    let manner = Manner { keep: keep == Some(true), by };
     if manner.keep {
         caller.ensure_level_for("`keep`").await?;
     }
-    let id = ScopedKey { scope: hold.payer, key: keyed.key };
+    let id = key_for((hold, by), keyed.key);
     let task =
         |capture| Task::draw(hold, Some(capture), manner, keyed.clone()).map_err(Problem::from);
     let answer = match (amount, reference, legs) {
@@ -210,8 +206,7 @@ pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
 pub(super) async fn release(mut caller: Caller) -> Result<Response, Problem> {
     let (ReleaseRequest { by, .. }, keyed) = ReleaseRequest::read(&mut caller).await?;
     let (hold, by) = caller.hold_in_path(by).await?;
-    let (manner, keyed) = (Manner { keep: false, by }, keyed.by(by));
-    let id = ScopedKey { scope: hold.payer, key: keyed.key };
+    let (manner, id) = (Manner { keep: false, by }, key_for((hold, by), keyed.key));
     let answer = caller.write_by(id, (hold, by), Task::draw(hold, None, manner, keyed)?).await?;
     caller.show_written(transfer_in(answer), Reference::default()).await
 }
@@ -222,8 +217,8 @@ pub(super) async fn adjust(mut caller: Caller) -> Result<Response, Problem> {
     let (amount, lifetime_s) = (amount.map(|it| it.0), lifetime_s(expires_in_s)?);
     let (hold, by) = caller.hold_in_path(by).await?;
     caller.ensure_level_for("adjusting a hold").await?;
-    let (now, keyed) = (caller.in_time(caller.app.client.time()).await?, keyed.by(by));
-    let id = ScopedKey { scope: hold.payer, key: keyed.key };
+    let (now, id) =
+        (caller.in_time(caller.app.client.time()).await?, key_for((hold, by), keyed.key));
     let task = Task::adjust(Adjustment { hold, amount, lifetime_s, by }, now, keyed);
     let answer = caller.write_by(id, (hold, by), task.map_err(Problem::malformed)?).await?;
     caller.show_written(transfer_in(answer), Reference::default()).await
@@ -237,7 +232,9 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
         caller.ensure_shown(id.0.payer).await?;
         caller.show_hold(id.on(caller.app.mark())?, is_payers).await
     };
-    show.await.map_err(|problem| if is_payers { problem } else { caller.conceal(problem) })
+    // If its payee is no longer known, it may be this caller.
+    let is_told = |problem: &Problem| is_payers || problem.reason == Reason::NotKept;
+    show.await.map_err(|problem| if is_told(&problem) { problem } else { caller.conceal(problem) })
 }
 
 pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
@@ -312,21 +309,11 @@ impl Caller {
         for (id, by) in holds {
             match Box::pin(self.payee_of(id)).await {
                 Ok(payee) if payee == by => {}
-                Err(problem) if problem.reason.is_transient() => return Err(problem),
-                _ => return Ok(false),
+                Err(problem) if problem.reason != Reason::NotFound => return Err(problem),
+                Ok(_) | Err(_) => return Ok(false),
             }
         }
         Ok(true)
-    }
-
-    async fn payee_of(&self, id: HoldId) -> Result<AccountId, Problem> {
-        let ended = match *self.report(Task::read_hold_at_home(id, Vec::new())).await? {
-            HoldReport::Live(hold) | HoldReport::Changed(hold, _) => return Ok(hold.payee),
-            HoldReport::Ended { recorded, .. } => recorded.time,
-        };
-        let client = self.app.client.corroborating().wary();
-        let found = self.in_time(client.placing_of(id.hold, Some(ended))).await?;
-        Ok(Placing::of(id.hold, found)?.leg.payee)
     }
 
     async fn show_hold(&self, id: HoldId, is_payers: bool) -> Result<Response, Problem> {
@@ -346,15 +333,23 @@ impl Caller {
         | HoldReport::Ended { currency, .. }) = *report;
         let known = self.currencies_for([currency].into_iter()).await?;
         let (deadline, mark) = (self.deadline_for_placings(), self.app.mark());
-        let mut view = match *report {
+        let (mut view, payee) = match *report {
             HoldReport::Live(hold) | HoldReport::Changed(hold, _) => {
                 let view = HoldView::live(&hold, mark, &known)
                     .with(self.live_placing(hold, deadline).await);
                 let lacks_changes = matches!(*report, HoldReport::Live(Hold { changes: 1.., .. }));
-                HoldView { is_partial: view.is_partial || lacks_changes, ..view }
+                (HoldView { is_partial: view.is_partial || lacks_changes, ..view }, Ok(hold.payee))
             }
-            HoldReport::Ended { amount, currency, recorded, ending, new_expiry, .. } => {
-                let placing = self.placing(id.hold, Some(recorded.time), deadline).await?;
+            HoldReport::Ended {
+                amount, currency, recorded, ending, new_expiry, is_whole, ..
+            } => {
+                let placing = self.placing(id.hold, Some(recorded.time), deadline).await;
+                let payee = match &placing {
+                    Ok(placing) => Ok(placing.leg.payee),
+                    Err(Unread::NoSuchHold) => return Err(Failure::NoSuchHold.into()),
+                    Err(why) if is_payers => Err(why.clone()),
+                    Err(why) => self.last_payee_of(&recorded).await?.ok_or(why.clone()),
+                };
                 let status = match ending {
                     Ending::Released => "released",
                     Ending::Expired => "expired",
@@ -363,10 +358,12 @@ impl Caller {
                 let view =
                     HoldView::released(Marked(id, mark), (amount, currency), &known).with(placing);
                 let expires_at = new_expiry.map(rfc_3339).or(view.expires_at.clone());
-                HoldView { status, expires_at, ended_at: Some(rfc_3339(recorded.time)), ..view }
+                let (ended_at, is_partial) =
+                    (Some(rfc_3339(recorded.time)), view.is_partial || !is_whole);
+                (HoldView { status, expires_at, ended_at, is_partial, ..view }, payee)
             }
         };
-        if !is_payers && !self.covers(view.to.ok_or_else(Problem::uncovered)?.0).await? {
+        if !is_payers && !self.covers(payee?).await? {
             return Err(Problem::uncovered());
         }
         for Captured { transfer, amount, recorded } in report.captures() {
@@ -380,41 +377,7 @@ impl Caller {
         Ok(respond(StatusCode::OK, &view, TRANSFER_BYTES))
     }
 
-    /// A hold's state is worth more than what its request said, which may be in a store that is down.
-    fn deadline_for_placings(&self) -> Instant {
-        Instant::now() + self.time_left() / 2
-    }
-
-    /// What the request that placed a hold said, if that can be read by the `deadline`. It fails if the
-    /// id has the nonce of another hold's change, and so was never given out.
-    async fn placing(
-        &self,
-        id: OrderId,
-        ended: Option<Timestamp>,
-        deadline: Instant,
-    ) -> Result<Option<Placing>, Failure> {
-        if Instant::now() >= deadline {
-            return Ok(None);
-        }
-        let client = self.app.client.corroborating().wary();
-        let find = async {
-            match self.run(Task::trace_placing(id)).await {
-                Ok(Answer::Placing(found)) => Ok(*found),
-                _ => client.placing_of(id, ended).await,
-            }
-        };
-        let Ok(Ok(found)) = timeout_at(deadline, Box::pin(find)).await else { return Ok(None) };
-        Placing::of(id, found).map(Some)
-    }
-
-    /// The hold may have changed or ended since it was read, and another may have been placed where it was.
-    async fn live_placing(&self, hold: Hold, deadline: Instant) -> Option<Placing> {
-        let changed = (hold.changes > 0).then_some(Timestamp(u64::MAX));
-        let placing = self.placing(hold.id, changed, deadline).await.ok()??;
-        Some(Placing { expires: hold.expires, ..placing })
-    }
-
-    async fn report(&self, read: Task) -> Result<Box<HoldReport>, Problem> {
+    pub(super) async fn report(&self, read: Task) -> Result<Box<HoldReport>, Problem> {
         let Answer::Hold(report) = self.run(read).await? else {
             unreachable!("a hold was asked for")
         };
@@ -481,21 +444,9 @@ impl Caller {
     }
 }
 
-impl Placing {
-    fn of(id: OrderId, found: Executed) -> Result<Self, Failure> {
-        let KeyedRequest { steps, metadata, .. } = found.request;
-        let placed = steps.into_iter().find_map(|step| match step {
-            Step::Hold { leg, expires } if found.made == Some(id) => Some((leg, expires)),
-            _ => None,
-        });
-        let (leg, expires) = placed.ok_or(Failure::NoSuchHold)?;
-        Ok(Self { leg, expires, metadata })
-    }
-}
-
 impl<'a> HoldView<'a> {
-    fn with(self, placing: Option<Placing>) -> Self {
-        let Some(Placing { leg, expires, metadata }) = placing else {
+    fn with(self, placing: Result<Placing, Unread>) -> Self {
+        let Ok(Placing { leg, expires, metadata }) = placing else {
             return Self { is_partial: true, ..self };
         };
         Self {

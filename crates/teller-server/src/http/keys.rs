@@ -13,13 +13,14 @@ use axum::{
 use futures_util::future::{Either, select};
 use kedge_ledger::ScopedKey;
 use kedge_service::Naming;
-use kedge_teller::{Answer, Call, Content, Task, WaitFor};
+use kedge_teller::{Answer, Call, Content, Failure, HoldId, Marked, Status, Task, WaitFor};
 use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::{
-    Caller, Problem, decode,
+    Caller, Problem, Reason, decode,
     fields::{self, Text, Timeout, survives_tidying},
+    holds::key_for,
     no_such_route, parse,
     writes::currencies_of,
 };
@@ -31,6 +32,7 @@ const CANCEL: &str = "/cancel";
 struct ReadRequest {
     account: Text<Naming>,
     key: String,
+    hold: Option<Text<Marked<HoldId>>>,
 }
 
 #[derive(Deserialize)]
@@ -38,6 +40,7 @@ struct ReadRequest {
 struct CancelRequest {
     account: Text<Naming>,
     key: String,
+    hold: Option<Text<Marked<HoldId>>>,
     #[serde(default)]
     wait_for: Text<WaitFor>,
     #[serde(default)]
@@ -52,12 +55,14 @@ struct Wait {
 }
 
 pub(super) async fn read_by_body(mut caller: Caller) -> Result<Response, Problem> {
-    let ReadRequest { account, key } = parse(&Box::pin(caller.body()).await?)?;
+    let ReadRequest { account, key, hold } = parse(&Box::pin(caller.body()).await?)?;
     caller.forget_head();
     // It changes nothing, so it fails as any other read does.
     caller.head.method = Method::GET;
     let id = Box::pin(caller.scoped_key(account.0, &key)).await?;
-    caller.read_key(id).await
+    let Some(Text(hold)) = hold else { return caller.read_key(id).await };
+    let id = Box::pin(caller.key_on_hold(id, hold)).await?;
+    Box::pin(async { caller.show(caller.outcome_of(id).await?).await }).await
 }
 
 pub(super) async fn read_by_path(mut caller: Caller) -> Result<Response, Problem> {
@@ -67,10 +72,12 @@ pub(super) async fn read_by_path(mut caller: Caller) -> Result<Response, Problem
 }
 
 pub(super) async fn cancel_by_body(mut caller: Caller) -> Result<Response, Problem> {
-    let CancelRequest { account, key, wait_for, timeout_ms } = parse(&caller.body().await?)?;
+    let CancelRequest { account, key, hold, wait_for, timeout_ms } = parse(&caller.body().await?)?;
     (caller.wait_for, caller.timeout) = (wait_for.0, timeout_ms.0);
     let id = caller.scoped_key(account.0, &key).await?;
-    caller.cancel_key(id).await
+    let Some(Text(hold)) = hold else { return caller.cancel_key(id).await };
+    let id = caller.key_on_hold(id, hold).await?;
+    caller.show(caller.write(id, Ok(Task::cancel_only(id))).await?).await
 }
 
 pub(super) async fn cancel_by_path(mut caller: Caller) -> Result<Response, Problem> {
@@ -116,18 +123,48 @@ impl Caller {
         self.show(self.write(id, Ok(Task::cancel_as_owner(id))).await?).await
     }
 
+    /// The key under which a call about `hold` runs, if the account of `id` makes it with that key.
+    async fn key_on_hold(&self, id: ScopedKey, hold: Marked<HoldId>) -> Result<ScopedKey, Problem> {
+        let hold = hold.on(self.app.mark())?;
+        if id.scope == hold.payer {
+            return Ok(id);
+        }
+        self.ensure_shown(hold.payer).await?;
+        let own = key_for((hold, Some(id.scope)), id.key);
+        // Nobody but its payee may leave records in the payer's account. A used key needs no proof of that.
+        let is_used = matches!(self.peek(Task::recall(own)).await, Answer::Transfer(_));
+        if is_used || self.payee_of(hold).await? == id.scope {
+            return Ok(own);
+        }
+        Err(Failure::NoSuchHold.into())
+    }
+
     async fn read_key(&self, id: ScopedKey) -> Result<Response, Problem> {
-        let patience = self.time_left() / 2;
-        let mut read = pin!(self.run(Task::read_key(id, false)));
-        let answer = timeout(patience, &mut read).await;
+        let own = self.outcome_of(id).await;
+        let is_cancelled = match &own {
+            Ok(Answer::Transfer(it)) => (it.status == Status::Cancelled).then_some(true),
+            Err(problem) if problem.reason == Reason::NotFound => Some(false),
+            _ => None,
+        };
         Box::pin(async move {
-            let answer = match answer {
-                Ok(read) => read?,
-                Err(_) => Box::pin(with_debit(self, id, read)).await?,
-            };
-            self.show(answer).await
+            if let Some(is_cancelled) = is_cancelled
+                && let Answer::Noticed(Some(id)) =
+                    self.run(Task::read_payees_key(id, is_cancelled)).await?
+            {
+                return self.show(self.outcome_of(id).await?).await;
+            }
+            self.show(own?).await
         })
         .await
+    }
+
+    async fn outcome_of(&self, id: ScopedKey) -> Result<Answer, Problem> {
+        let patience = self.time_left() / 2;
+        let mut read = pin!(self.run(Task::read_key(id, false)));
+        match timeout(patience, &mut read).await {
+            Ok(read) => read,
+            Err(_) => Box::pin(with_debit(self, id, read)).await,
+        }
     }
 }
 

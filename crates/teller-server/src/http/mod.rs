@@ -16,6 +16,7 @@ mod limits;
 mod lost_names;
 mod parents;
 mod places;
+mod placings;
 mod privacy;
 mod problem;
 mod reads;

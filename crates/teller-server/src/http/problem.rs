@@ -102,7 +102,7 @@ impl Problem {
 
     /// Says which leg it is about, counting from 0.
     pub(super) fn in_leg(self, position: usize) -> Self {
-        if self.leg.is_some() || self.reason.is_transient() {
+        if self.leg.or(self.step).is_some() || self.reason.is_transient() {
             return self;
         }
         let detail = format!("in leg {position}: {}", self.detail);
@@ -172,13 +172,16 @@ impl From<InvalidPayment> for Problem {
 impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         let reason = match failure {
-            Failure::KeyReused => Reason::KeyReused,
+            Failure::KeyReused | Failure::KeyShared => Reason::KeyReused,
             Failure::Hold(_, HoldFault::Unknown)
             | Failure::NotFound
             | Failure::NoSuchHold
             | Failure::NoSuchLeg => Reason::NotFound,
             Failure::NoSuchAccount(_) | Failure::NoSuchName => Reason::NoSuchAccount,
             Failure::NoSuchPayee(payee) => return Self::about_payee(payee.into(), failure),
+            Failure::NoPayeeInStep(step, payee) => {
+                return Self::about_payee(payee.into(), failure).in_step(step.into());
+            }
             Failure::NotOwner(_)
             | Failure::KeyLeftFree(_)
             | Failure::NotAllowed(_)

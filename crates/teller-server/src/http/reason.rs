@@ -36,7 +36,8 @@ pub(super) enum Reason {
     /// 404: No account has a payee's name. Or a payee of a split, an entry, a hold or an exchange does
     /// not exist, is closed, or has another currency. Or a closed account would be lent money.
     NoSuchPayee,
-    /// 409: This account has used the key for a call with other content, which may have been paid.
+    /// 409: This account has used the key for a call with other content, which may have been paid. Or a
+    /// read or a cancellation could mean several calls, of which one is by a hold's payee.
     KeyReused,
     /// 409: The answer needs history that has been pruned or lost. For a statement, `from` is where
     /// what is left begins.
@@ -81,8 +82,8 @@ pub(super) enum Reason {
     /// 409: An exchange's dealer or an overdraft's lender is short of money, frozen, closed, or in
     /// another currency. Or there is no account `@float:CODE` to lend.
     CannotFund,
-    /// 409: Some legs were paid, and the others have come back to the payer. `transfer.legs` says
-    /// which.
+    /// 409: Some legs have come back to the payer, and all else that the call did stands: other legs, or
+    /// a change of a hold or an account. `transfer.legs` says which.
     PartlyReturned,
     /// 415: The body has a `Content-Encoding` or `Transfer-Encoding` such as `gzip`.
     UnsupportedEncoding,

@@ -101,7 +101,9 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
         return caller.show_outcome(outcome?).await;
     }
     if found.as_ref().is_err_and(|problem| problem.reason == Reason::NotKept) {
-        if let Some(task) = caller.unindexed_refund(transfer, position, replay_of).await? {
+        if let Some(task) =
+            caller.unindexed_refund((transfer, position), keyed.key, replay_of).await?
+        {
             return caller.show_outcome(caller.run(task).await?).await;
         }
         if let Earlier::Presumed(outcome) = earlier {
@@ -111,6 +113,8 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let leg = found.map_err(|problem| caller.conceal(problem))?;
     let id = ScopedKey { scope: leg.payment.payee, key: keyed.key };
     let task = Task::refund(Refund { leg, amount, reference }, keyed.clone())?.forced(force);
+    let level = caller.app.client.known_roster().level();
+    let task = leg_id(transfer, position).into_iter().fold(task, |it, id| it.naming_leg(id, level));
     caller.show_outcome(caller.write(id, Ok(task)).await?).await
 }
 
@@ -155,12 +159,16 @@ impl Caller {
         key: Key,
         replay: impl Fn((OrderId, AccountId)) -> Task,
     ) -> Earlier {
-        let TransferId::Nonce(transfer) = id.id else { return Earlier::None };
-        let (leg, refunds) = LegId { transfer, position }.presumed();
-        let scope = match self.in_time(self.app.client.scope_of(refunds)).await {
+        let Some(named) = leg_id(id, position) else { return Earlier::None };
+        let scope = match self.in_time(self.app.client.scope_of(named.series())).await {
             Ok(Some(scope)) if self.permit.covers(scope) => scope,
             Ok(_) => return Earlier::None,
             Err(problem) => return Earlier::Presumed(Err(problem)),
+        };
+        let leg = match self.leg_behind(named, ScopedKey { scope, key }).await {
+            Ok(Some(leg)) => leg,
+            Ok(None) => return Earlier::None,
+            Err(failure) => return Earlier::Presumed(Err(failure.into())),
         };
         let outcome = self.run(replay((leg, scope))).await;
         let is_sure = match &outcome {
@@ -176,21 +184,35 @@ impl Caller {
         if is_sure { Earlier::Sure(outcome) } else { Earlier::Presumed(outcome) }
     }
 
-    /// The key's `replay` under whichever account has used it to pay the leg's payer back. Members
+    /// The leg that is `named` so, if that is its own id, or the refund that has used `key` says which it is.
+    async fn leg_behind(&self, named: LegId, key: ScopedKey) -> Result<Option<OrderId>, Failure> {
+        if named.position.is_none() {
+            return Ok(Some(named.transfer));
+        }
+        match self.peek(Task::recall_content(key)).await {
+            Answer::Transfer(it) | Answer::Unfinished(it) => {
+                Ok(it.content.and_then(|content| content.leg_named(named)))
+            }
+            Answer::Failed(failure) if failure != Failure::NotFound => Err(failure),
+            _ => Ok(None),
+        }
+    }
+
+    /// The key's `replay` under whichever account has used it to pay the transfer's payer back. Members
     /// cannot name that account if an earlier release indexed the refund, or a false claim has followed it.
     /// A refund that was declined or returned is on no statement of that payer, so the token's own accounts
     /// are tried instead, if they are few.
     async fn unindexed_refund(
         &self,
-        id: FullId,
-        position: Option<u8>,
+        (id, position): (FullId, Option<u8>),
+        key: Key,
         replay: impl Fn((OrderId, AccountId)) -> Task,
     ) -> Result<Option<Task>, Problem> {
-        let TransferId::Nonce(transfer) = id.id else { return Ok(None) };
-        let (leg, _) = LegId { transfer, position }.presumed();
+        let Some(named) = leg_id(id, position) else { return Ok(None) };
+        let payer = named.transfer.payer;
         let selection = Selection { newest_first: true, ..Selection::default() };
         let statement = stream::try_unfold(Some(selection.start()), async |from| match from {
-            Some(from) => self.payers_of(leg.payer, selection, from).await.map(Some),
+            Some(from) => self.payers_of(payer, selection, from).await.map(Some),
             None => Ok(None),
         });
         let pages = match self.permit.few_accounts(PAGE_LINES as usize) {
@@ -198,25 +220,32 @@ impl Caller {
             None => statement.right_stream(),
         };
         let (mut pages, mut lookups) = (Box::pin(pages.fuse()), FuturesUnordered::new());
-        let (mut tried, mut doubt) = (BTreeSet::from([leg.payer]), None);
+        let (mut tried, mut doubt) = (BTreeSet::new(), None);
         // Each account has a call of its own, so that one on a silent shard holds up no other.
-        let look_up = async |task: Task| (task.clone(), self.peek(task).await);
+        let look_up = async |scope| {
+            let Some(leg) = self.leg_behind(named, ScopedKey { scope, key }).await? else {
+                return Ok(None);
+            };
+            match self.peek(replay((leg, scope))).await {
+                Answer::Failed(failure) => Err(failure),
+                // Any account may have cancelled this key.
+                answer => Ok((!is_cancelled(&answer)).then(|| replay((leg, scope)))),
+            }
+        };
         loop {
             tokio::select! {
                 Some(page) = pages.next(), if lookups.len() < MAX_LOOKUPS => match page {
                     Ok(payees) => {
                         let is_new = |&it: &AccountId| self.permit.covers(it) && tried.insert(it);
                         let untried = payees.into_iter().filter(is_new);
-                        lookups.extend(untried.map(|payee| look_up(replay((leg, payee)))));
+                        lookups.extend(untried.map(look_up));
                     }
                     Err(problem) => doubt = Some(problem),
                 },
-                Some((task, answer)) = lookups.next() => match answer {
-                    Answer::Failed(failure) if failure.is_transient() => doubt = Some(failure.into()),
-                    Answer::Failed(_) => {}
-                    // Any account may have cancelled this key.
-                    answer if is_cancelled(&answer) => {}
-                    _ => return Ok(Some(task)),
+                Some(found) = lookups.next() => match found {
+                    Ok(Some(task)) => return Ok(Some(task)),
+                    Err(failure) if Failure::is_transient(failure) => doubt = Some(failure.into()),
+                    Ok(None) | Err(_) => {}
                 },
                 else => return doubt.map_or(Ok(None), Err),
             }
@@ -224,7 +253,7 @@ impl Caller {
     }
 
     /// What a key gives, with no wait for its block or its credit.
-    async fn peek(&self, task: Task) -> Answer {
+    pub(super) async fn peek(&self, task: Task) -> Answer {
         let (wait_for, timeout) = (WaitFor::Acknowledged, self.time_left());
         let call = Call { tasks: vec![task], wait_for, timeout };
         self.app.teller.call(call).await.next().expect("it has one task")
@@ -281,6 +310,12 @@ impl Caller {
             Err(problem) => Err(problem),
         }
     }
+}
+
+/// Only a transfer with a nonce has legs.
+fn leg_id(id: FullId, position: Option<u8>) -> Option<LegId> {
+    let TransferId::Nonce(transfer) = id.id else { return None };
+    Some(LegId { transfer, position })
 }
 
 fn is_cancelled(answer: &Answer) -> bool {

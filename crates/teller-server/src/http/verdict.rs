@@ -10,7 +10,7 @@ use super::Reason;
 pub(super) enum Verdict {
     /// The money has got as far as the caller asked.
     Success,
-    /// No payee has any of it, so it is safe to pay again under a new key.
+    /// Nothing of it stands, so it is safe to pay again under a new key.
     Unpaid,
     /// It is neither, for this reason.
     Conflict(Reason, &'static str),
@@ -27,7 +27,7 @@ impl Verdict {
             }
             Status::PartlyReturned => Self::Conflict(
                 Reason::PartlyReturned,
-                "some legs were paid and the others have come back; `transfer.legs` says which",
+                "some legs have come back, and all else that the call did stands; `transfer.legs` says which",
             ),
         }
     }

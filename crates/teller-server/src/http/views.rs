@@ -64,6 +64,8 @@ struct LegView<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     leg_id: Option<Text<Marked<FullId>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    hold: Option<Text<Marked<HoldId>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     from: Option<Text<AccountId>>,
     to: Text<AccountId>,
     amount: Text<Amount>,
@@ -153,21 +155,25 @@ impl Serialize for Legs<'_> {
         let travelling = entry.filter(|_| transfer.status == Status::InFlight);
         let shown = travelling.map_or(usize::MAX, Content::placed_legs);
         let legs = transfer.content.iter().flat_map(|content| content.legs()).take(shown);
-        serializer.collect_seq(legs.enumerate().map(|(index, leg)| LegView {
-            step: steps.next(),
-            leg_id: leg_id(index),
-            from: is_mixed.then_some(Text(leg.payer)),
-            to: Text(leg.payee),
-            amount: Text(leg.amount),
-            currency: is_mixed.then(|| known.code(leg.currency)).flatten(),
-            reference: leg.reference.note(),
-            status: match transfer.legs.get(index) {
-                Some(LegStatus::Credited) => "credited",
-                Some(LegStatus::InFlight) => "in_flight",
-                Some(LegStatus::Returned) => "returned",
-                None if transfer.status == Status::InFlight => "in_flight",
-                None => "declined",
-            },
+        serializer.collect_seq(legs.enumerate().map(|(index, leg)| {
+            LegView {
+                step: steps.next(),
+                leg_id: leg_id(index),
+                hold: (entry.and_then(|it| it.hold_of_leg(index)))
+                    .map(|hold| Text(Marked(HoldId { payer: leg.payer, hold }, transfer.mark))),
+                from: is_mixed.then_some(Text(leg.payer)),
+                to: Text(leg.payee),
+                amount: Text(leg.amount),
+                currency: is_mixed.then(|| known.code(leg.currency)).flatten(),
+                reference: leg.reference.note(),
+                status: match transfer.legs.get(index) {
+                    Some(LegStatus::Credited) => "credited",
+                    Some(LegStatus::InFlight) => "in_flight",
+                    Some(LegStatus::Returned) => "returned",
+                    None if transfer.status == Status::InFlight => "in_flight",
+                    None => "declined",
+                },
+            }
         }))
     }
 }

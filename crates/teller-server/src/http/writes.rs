@@ -391,8 +391,11 @@ pub(super) fn transfer_in(answer: Answer) -> Transfer {
 
 pub(super) fn currencies_of(transfer: &Transfer) -> impl Iterator<Item = Currency> + Clone + use<> {
     let content = transfer.content.as_ref();
-    let last = content.and_then(|it| it.legs().last()).map(|leg| leg.currency);
-    [content.and_then(|it| it.currency()), last].into_iter().flatten()
+    let mut all =
+        content.into_iter().flat_map(|it| it.currency().into_iter().chain(it.currencies()));
+    let first = all.next();
+    // Nearly every transfer has one currency, and then needs no allocation.
+    first.into_iter().chain(Vec::from_iter(all.filter(|&it| Some(it) != first)))
 }
 
 pub(super) fn result_word(result: &Result<Answer, Problem>) -> &'static str {

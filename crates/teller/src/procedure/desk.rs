@@ -17,10 +17,11 @@ use kedge_service::{
     Catalog, Executed, HoldState, Holder, Naming, Query, Recorded, Refusal, Reply, Request,
 };
 
-use super::traces::Traced;
+use super::{payee_keys::PayeesCall, traces::Traced};
 use crate::{
     Answer, Answers, Failure, Transfer, WaitFor,
     calls::Found,
+    catalog::Payee,
     task::{Target, Work, needs_credit},
 };
 
@@ -58,6 +59,9 @@ pub(super) struct Desk {
     pub(super) has_proven_payee: bool,
     /// Whether its payments are [forced](crate::Task::forced).
     pub(super) forces: bool,
+    /// The call, if a hold's payee makes it.
+    pub(super) payees_call: Option<PayeesCall>,
+    captures: Vec<Payee>,
 }
 
 #[derive(Default)]
@@ -77,6 +81,7 @@ pub(super) struct Order {
     pub(super) wait_for: WaitFor,
     pub(super) patience: Duration,
     pub(super) premise: Option<Seen>,
+    pub(super) captures: Vec<Payee>,
 }
 
 impl Desk {
@@ -97,6 +102,8 @@ impl Desk {
             premise: None,
             has_proven_payee: false,
             forces: false,
+            payees_call: None,
+            captures: Vec::new(),
         }
     }
 
@@ -150,11 +157,19 @@ impl Desk {
         Self { premise, ..self.clone() }
     }
 
+    /// The same desk, for a write whose `captures` pay these accounts.
+    pub(super) fn capturing_for(&self, captures: Vec<Payee>) -> Self {
+        Self { captures, ..self.clone() }
+    }
+
+    /// Whether the ledger is known to have level 5.
+    pub(super) fn is_versioned(&self) -> bool {
+        self.level >= Level::VERSIONED
+    }
+
     /// Fails unless the ledger is known to keep a call's kind with its request.
     pub(super) fn ensure_versioned(&self) -> Result<(), Failure> {
-        (self.level >= Level::VERSIONED)
-            .then_some(())
-            .ok_or(Failure::Refused(Refusal::NeedsUpgrade))
+        self.is_versioned().then_some(()).ok_or(Failure::Refused(Refusal::NeedsUpgrade))
     }
 
     pub(super) fn custodian(&self) -> Result<PublicKey, Failure> {
@@ -197,6 +212,12 @@ impl Desk {
         }
         if request.level() > self.level.max(Level::BASE) {
             return Err(Failure::Refused(Refusal::NeedsUpgrade).into());
+        }
+        if let Some(call) = self.payees_call.filter(|_| self.is_versioned())
+            && let Some(outcome) =
+                call.give_notice(&self.capturing_for(Vec::new()), &request).await?
+        {
+            return Ok(outcome);
         }
         let debtors = request.steps.iter().filter(|it| needs_credit(it)).filter_map(Step::subject);
         let debtors = Vec::from_iter(debtors);
@@ -383,7 +404,8 @@ impl Desk {
 
     async fn call(&self, works: Vec<Work>, patience: Duration) -> Vec<Found> {
         let Self { wait_for, premise, .. } = *self;
-        self.tray().order = Some(Order { works, wait_for, patience, premise });
+        let captures = self.captures.clone();
+        self.tray().order = Some(Order { works, wait_for, patience, premise, captures });
         let answered = || self.tray().answers.take().map_or(Poll::Pending, Poll::Ready);
         let mut answers = poll_fn(|_| answered()).await;
         std::iter::from_fn(|| answers.next_found()).collect()

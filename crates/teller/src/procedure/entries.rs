@@ -13,9 +13,11 @@ use kedge_service::HoldState;
 use super::{
     Keyed,
     desk::{Desk, Halt},
+    payee_keys::PayeesCall,
 };
 use crate::{
-    Answer, Change, Failure, HoldId, InvalidPayment, Kind, Task, likeness::Likeness, task::request,
+    Answer, Change, Failure, HoldId, InvalidPayment, Kind, Task, catalog::Payee,
+    likeness::Likeness, task::request,
 };
 
 /// One step of an entry, as its caller gives it. A digest covers its encoding, which must never change.
@@ -241,7 +243,7 @@ impl Instruction {
 }
 
 impl Task {
-    /// Makes an entry. If its first step is a payee's, the key must be [that payee's](Keyed::by).
+    /// Makes an entry. If its first step is a payee's, it runs under [that payee's key](crate::key_of_payee).
     pub fn entry(steps: Vec<Instruction>, now: Timestamp, keyed: Keyed) -> Result<Self, BadEntry> {
         // An entry has no twin of its key, which an officer's change of another's account needs.
         let is_idle = |step: &Instruction| match step {
@@ -254,7 +256,7 @@ impl Task {
         Self::instructed(Kind::Entry, steps, now, keyed)
     }
 
-    /// Changes a hold. Its payer is the scope of the key, which must be its [payee's](Keyed::by) if that asks.
+    /// Changes a hold. Its payer is the scope of the key, which is its [payee's](crate::key_of_payee) if that asks.
     pub fn adjust(adjustment: Adjustment, now: Timestamp, keyed: Keyed) -> Result<Self, BadEntry> {
         Self::instructed(Kind::Adjustment, vec![Instruction::Adjust(adjustment)], now, keyed)
     }
@@ -275,10 +277,12 @@ impl Task {
         if !(1..=MAX_STEPS).contains(&Step::weigh(&steps)) {
             return Err(whole(StepFlaw::Count));
         }
+        let by = given[0].hold().and_then(|(_, by)| by);
+        let (call, keyed) = PayeesCall::of(given[0].subject(), by, keyed);
         let likeness = Likeness::of_steps(&steps, &keyed);
         let digest = kind.digest(&(&given, keyed.deadline, &keyed.metadata));
         let request = request(given[0].subject(), digest, steps, keyed);
-        Ok(Self::procedure((given, request), run).with_likeness(likeness))
+        Ok(Self::procedure((given, request), run).with_likeness(likeness).made_by(call))
     }
 }
 
@@ -294,10 +298,13 @@ async fn run(
         true if let Some(outcome) = desk.replay(request.id, request.digest).await? => {
             return Ok(Answer::Transfer(outcome));
         }
-        true => secure_payees(&desk, &given).await,
-        false => look_ahead(&desk, &given).await,
+        true => secure_payees(&desk, &given).await.map(|()| Vec::new()),
+        false => read_holds(&desk, &given).await,
     };
-    let made = looked.map(|()| request).map_err(Into::into);
+    let (desk, made) = match looked {
+        Ok(captures) => (desk.capturing_for(captures), Ok(request)),
+        Err(why) => (desk, Err(why.into())),
+    };
     let updates =
         |account| given.iter().any(|it| matches!(it, Instruction::Update(id, _) if *id == account));
     match desk.write_or_replay(asked, made).await {
@@ -310,35 +317,52 @@ async fn run(
 
 /// Waits until each payee exists for good. Were one payer's leg to come back, the others would have paid alone.
 async fn secure_payees(desk: &Desk, given: &[Instruction]) -> Result<(), Failure> {
-    let legs = Vec::from_iter(given.iter().filter_map(|step| match *step {
-        Instruction::Pay { leg, .. } => Some(leg),
+    let payee = |(step, it): (u8, &Instruction)| match it {
+        Instruction::Pay { leg, .. } => Some((step, leg.payee)),
         _ => None,
-    }));
-    let payees = desk.many_accounts(legs.iter().map(|leg| leg.payee.into()).collect()).await?;
-    for (leg, payee) in legs.iter().zip(payees) {
-        payee.filter(|it| it.account.takes(leg.currency)).ok_or(Failure::NoSuchPayee(leg.payee))?;
+    };
+    let payees = Vec::from_iter((0..).zip(given).filter_map(payee));
+    let found = desk.many_accounts(payees.iter().map(|it| it.1.into()).collect()).await?;
+    for (&(step, payee), found) in payees.iter().zip(found) {
+        found.ok_or(Failure::NoPayeeInStep(step, payee))?;
     }
-    desk.await_final_openings(Vec::from_iter(legs.iter().map(|leg| leg.payee))).await
+    desk.await_final_openings(Vec::from_iter(payees.iter().map(|it| it.1))).await
 }
 
-/// Checks what the ledger cannot: who a hold's payee is, if that asks, and whether a capture's other payee
-/// takes its currency. Neither a hold's payee nor an account's currency ever changes.
-async fn look_ahead(desk: &Desk, given: &[Instruction]) -> Result<(), Failure> {
+/// Checks who a hold's payee is, if that asks, and gives whom each capture pays. Neither a hold's payee nor
+/// its currency ever changes. A hold that is not live is left to the ledger, which then does nothing.
+async fn read_holds(desk: &Desk, given: &[Instruction]) -> Result<Vec<Payee>, Failure> {
+    let mut wanted = Vec::new();
     for (position, step) in (0..).zip(given) {
         let Some((id, by)) = step.hold() else { continue };
-        let unknown = Failure::Hold(position, HoldFault::Unknown);
         if id.payer.bucket() != id.hold.payer.bucket() {
-            return Err(unknown);
+            return Err(Failure::Hold(position, HoldFault::Unknown));
         }
-        if let Some(by) = by.filter(|_| !desk.has_proven_payee) {
-            let HoldState::Live(hold) = desk.hold(id.hold).await? else { return Err(unknown) };
-            ((hold.payer, hold.payee) == (id.payer, by)).then_some(()).ok_or(unknown)?;
-        }
-        if let Instruction::Capture { to: Some(to), .. } = *step {
-            let [payer, payee] = desk.accounts([id.payer.into(), to.into()]).await?;
-            let currency = payer.ok_or(unknown)?.account.terms.currency;
-            payee.filter(|it| it.account.takes(currency)).ok_or(Failure::NoSuchPayee(to))?;
+        let by = by.filter(|_| !desk.has_proven_payee);
+        if by.is_some() || matches!(step, Instruction::Capture { .. }) {
+            wanted.push((position, id, by));
         }
     }
-    Ok(())
+    let mut captures = Vec::new();
+    if wanted.is_empty() {
+        return Ok(captures);
+    }
+    let states = desk.holds(wanted.iter().map(|(_, id, _)| id.hold).collect()).await?;
+    for ((step, id, by), state) in wanted.into_iter().zip(states) {
+        let live = match state {
+            HoldState::Live(hold) => Some(hold).filter(|it| it.payer == id.payer),
+            HoldState::Ended | HoldState::Unknown => None,
+        };
+        if by.is_some() && by != live.map(|it| it.payee) {
+            return Err(Failure::Hold(step, HoldFault::Unknown));
+        }
+        if let (Some(hold), Instruction::Capture { to, .. }) = (live, &given[usize::from(step)]) {
+            captures.push(Payee {
+                step,
+                account: to.unwrap_or(hold.payee),
+                currency: hold.currency,
+            });
+        }
+    }
+    Ok(captures)
 }

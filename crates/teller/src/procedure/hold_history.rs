@@ -5,10 +5,11 @@
 
 use std::ops::Range;
 
-use kedge_ledger::{Amount, Currency, MAX_HOLD_CHANGES, OrderId, Record, Step, Timestamp};
-use kedge_service::{
-    Deed, Executed, Hold, HoldChange, HoldState, Recorded, Refusal, Reply, Request,
+use kedge_ledger::{
+    Amount, Currency, Deed, HoldChange, HoldTurn, MAX_HOLD_CHANGES, OrderId, PaidLeg, Record, Role,
+    ShardId, Timestamp,
 };
+use kedge_service::{Executed, Hold, HoldState, Query, Recorded, Refusal, Reply, Request};
 
 use super::{
     desk::{Desk, Halt},
@@ -21,6 +22,8 @@ use crate::{
 
 /// The most changes that are read side by side. Most holds have one, so a search begins with one.
 const MAX_WIDTH: u64 = 64;
+/// A hold's changes, and its end.
+const MAX_TURNS: u64 = MAX_HOLD_CHANGES as u64 + 1;
 
 /// A hold as it stands.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,8 +44,10 @@ pub enum HoldReport {
         ending: Ending,
         /// When it was to end, if that was adjusted.
         new_expiry: Option<Timestamp>,
-        /// All its captures, oldest first.
+        /// Its captures, oldest first.
         captures: Vec<Captured>,
+        /// Whether all of its changes are kept. If not, it may have had earlier captures and times.
+        is_whole: bool,
     },
 }
 
@@ -101,8 +106,7 @@ struct Turn {
     change: HoldChange,
     has_expired: bool,
     new_expiry: Option<Timestamp>,
-    /// The legs that it paid, each with its position in its request.
-    legs: Vec<(usize, kedge_ledger::Transfer, Record)>,
+    legs: Vec<PaidLeg>,
 }
 
 async fn read(desk: Desk, (id, come_back): (HoldId, Option<Vec<OrderId>>)) -> Result<Answer, Halt> {
@@ -110,16 +114,16 @@ async fn read(desk: Desk, (id, come_back): (HoldId, Option<Vec<OrderId>>)) -> Re
         HoldState::Live(hold) if hold.payer != id.payer => return Err(Failure::NoSuchHold.into()),
         HoldState::Unknown => return Err(Failure::NoSuchHold.into()),
         HoldState::Live(hold @ Hold { changes: 0, .. }) => HoldReport::Live(hold),
-        HoldState::Live(hold) => match turns_of(&desk, id, hold.changes.into()).await {
+        HoldState::Live(hold) => match turns_of(&desk, id, 0..hold.changes.into()).await {
             Ok(turns) => HoldReport::Changed(hold, captures_in(&desk, &turns, come_back).await?),
-            // A restored ledger has none of the history before it.
-            Err(Failure::NotFound | Failure::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {
-                HoldReport::Live(hold)
-            }
+            Err(why) if is_gone(why) => HoldReport::Live(hold),
             Err(why) => return Err(why.into()),
         },
         HoldState::Ended => {
-            let turns = turns_of(&desk, id, u64::from(MAX_HOLD_CHANGES) + 1).await?;
+            let (turns, is_whole) = match turns_of(&desk, id, 0..MAX_TURNS).await {
+                Err(why) if is_gone(why) => (kept_turns_of(&desk, id).await?.ok_or(why)?, false),
+                turns => (turns?, true),
+            };
             let captures = captures_in(&desk, &turns, come_back).await?;
             let &Turn { recorded, change, has_expired, .. } =
                 turns.last().ok_or(Failure::NoSuchHold)?;
@@ -130,18 +134,24 @@ async fn read(desk: Desk, (id, come_back): (HoldId, Option<Vec<OrderId>>)) -> Re
             };
             let HoldChange { before: amount, currency, .. } = change;
             let new_expiry = turns.iter().rev().find_map(|turn| turn.new_expiry);
-            HoldReport::Ended { amount, currency, recorded, ending, new_expiry, captures }
+            HoldReport::Ended { amount, currency, recorded, ending, new_expiry, captures, is_whole }
         }
     };
     Ok(Answer::Hold(Box::new(report)))
 }
 
-/// A hold's changes up to its end, or the first `most` of them.
-async fn turns_of(desk: &Desk, id: HoldId, most: u64) -> Result<Vec<Turn>, Failure> {
-    let (mut turns, mut width) = (Vec::new(), 1);
-    while (turns.len() as u64) < most {
-        let start = turns.len() as u64;
-        let records = records_of(desk, id.hold, start..most.min(start + width)).await?;
+/// Whether a record is pruned, or from before a restore.
+fn is_gone(why: Failure) -> bool {
+    matches!(why, Failure::NotFound | Failure::Refused(Refusal::NotKept | Refusal::Pruned(_)))
+}
+
+/// A hold's changes that are at these `offsets` from its first, up to its end.
+async fn turns_of(desk: &Desk, id: HoldId, offsets: Range<u64>) -> Result<Vec<Turn>, Failure> {
+    let (mut turns, mut start, mut width) = (Vec::<Turn>::new(), offsets.start, 1);
+    while start < offsets.end {
+        let home = turns.last().map(|it| it.recorded.shard);
+        let records =
+            records_of(desk, id.hold, start..offsets.end.min(start + width), home).await?;
         for (recorded, request) in records.iter().zip(desk.requests_of(&records).await) {
             let turn = Turn::of(id, *recorded, request?).ok_or(Failure::NoSuchHold)?;
             let is_last = turn.change.after == Amount::ZERO;
@@ -150,26 +160,56 @@ async fn turns_of(desk: &Desk, id: HoldId, most: u64) -> Result<Vec<Turn>, Failu
                 return Ok(turns);
             }
         }
-        width = MAX_WIDTH.min(width * 4);
+        (start, width) = (start + records.len() as u64, MAX_WIDTH.min(width * 4));
     }
     Ok(turns)
 }
 
-/// The records that took the nonces so far after `first`'s, as far as they are at hand, and at least one.
+/// The changes of a hold that has ended, from the oldest that is kept, unless its end is gone too.
+async fn kept_turns_of(desk: &Desk, id: HoldId) -> Result<Option<Vec<Turn>>, Failure> {
+    let keeper = desk.account(id.hold.payer).await?.account;
+    let taken = keeper.nonce.0.saturating_sub(id.hold.nonce.0);
+    let (mut gone, mut kept, mut oldest) = (0, taken.min(MAX_TURNS), None);
+    while gone + 1 < kept {
+        let middle = gone.midpoint(kept);
+        match desk.order(OrderId { nonce: id.hold.nonce.plus(middle), ..id.hold }).await {
+            Ok(recorded) => (kept, oldest) = (middle, Some(recorded)),
+            Err(why) if is_gone(why) => gone = middle,
+            Err(why) => return Err(why),
+        }
+    }
+    let Some(oldest) = oldest else { return Ok(None) };
+    // That may be a later hold's. A request names its hold. An expiry has none, but the account counts the
+    // changes before it, until it keeps another hold.
+    let is_counted = matches!(keeper.terms.role, Role::Hold { changes, .. } if u64::from(changes) == kept)
+        && (kept + 1, keeper.balance) == (taken, Amount::ZERO);
+    if !is_counted && desk.request_of(&oldest).await?.is_none() {
+        return Ok(None);
+    }
+    match turns_of(desk, id, kept..MAX_TURNS).await {
+        Err(Failure::NoSuchHold) => Ok(None),
+        turns => turns.map(Some),
+    }
+}
+
+/// The records that took the nonces so far after `first`'s, as far as one shard has them, and at least one.
+/// The record before them was on the shard `last_home`.
 async fn records_of(
     desk: &Desk,
     first: OrderId,
     offsets: Range<u64>,
+    last_home: Option<ShardId>,
 ) -> Result<Vec<Recorded>, Failure> {
     let id = |offset| OrderId { nonce: first.nonce.plus(offset), ..first };
+    let at_home = |offset| (Target::HomeOf(first.payer), Request::Order(id(offset)));
     let mut records = Vec::new();
     if offsets.end - offsets.start > 1 {
-        let ask = |offset| (Target::HomeOf(first.payer), Request::Order(id(offset)));
-        let replies = desk.ask_all(offsets.clone().map(ask).collect()).await;
-        records.extend(replies.into_iter().map_while(|reply| match reply {
-            Ok(Reply::Record(found)) => found,
-            _ => None,
-        }));
+        records = leading(desk.ask_all(offsets.clone().map(at_home).collect()).await);
+    }
+    if let Some(shard) = last_home.filter(|_| records.is_empty() && offsets.end - offsets.start > 1)
+    {
+        let there = |offset| (Target::Shard(shard), Request::Query(Query::Taken(id(offset))));
+        records = leading(desk.ask_all(offsets.clone().map(there).collect()).await);
     }
     if records.is_empty() {
         records.push(desk.order(id(offsets.start)).await?);
@@ -177,34 +217,24 @@ async fn records_of(
     Ok(records)
 }
 
+/// The records before the first reply that has none.
+fn leading(replies: Vec<Result<Reply, Failure>>) -> Vec<Recorded> {
+    let record = |reply| if let Ok(Reply::Record(found)) = reply { found } else { None };
+    replies.into_iter().map_while(record).collect()
+}
+
 impl Turn {
     /// The change that begins with `recorded`, if it is one of the hold `id`. Only expiry has no request.
     fn of(id: HoldId, recorded: Recorded, request: Option<Executed>) -> Option<Self> {
         let Record::Paid(back) = recorded.record else { return None };
-        let turn = match &request {
-            Some(Executed { request, records, .. }) => {
-                let deed = Deed::of(&request.steps, records)?;
-                let (step, change, own) = deed.change_at(back.id())?;
-                let new_expiry =
-                    if let Step::Adjust { expires, .. } = step { expires } else { None };
-                let legs = deed.legs().enumerate().filter(|(position, _)| own.contains(position));
-                let legs = legs.map(|(position, (leg, record))| (position, leg, record)).collect();
-                Self {
-                    recorded,
-                    change,
-                    has_expired: request.id.key == expiry_key(id.hold),
-                    new_expiry,
-                    legs,
-                }
-            }
-            None => {
-                let (payer, currency, before) = (back.payee, back.currency, back.amount);
-                let change =
-                    HoldChange { hold: id.hold, payer, currency, before, after: Amount::ZERO };
-                Self { recorded, change, has_expired: true, new_expiry: None, legs: Vec::new() }
-            }
+        let HoldTurn { step, change, legs } = match &request {
+            Some(it) => Deed::of(&it.request.steps, &it.records)?.turn_at(back.id())?,
+            None => HoldTurn::of_expiry(id.hold, back),
         };
-        ((turn.change.hold, turn.change.payer) == (id.hold, id.payer)).then_some(turn)
+        let has_expired = request.is_none_or(|it| it.request.id.key == expiry_key(id.hold));
+        let new_expiry = step.and_then(|it| it.new_expiry());
+        let is_its = (change.hold, change.payer) == (id.hold, id.payer);
+        is_its.then_some(Self { recorded, change, has_expired, new_expiry, legs })
     }
 }
 
@@ -220,22 +250,25 @@ async fn captures_in(
         None => returned_legs(desk, turns).await?,
     };
     let captured = |Turn { recorded, legs, .. }: &Turn| {
-        let paid =
-            legs.iter().filter(|(_, it, _)| it.payee != it.payer && !come_back.contains(&it.id()));
-        let amount = Amount(paid.fold(0, |sum, (_, leg, _)| leg.amount.0.saturating_add(sum)));
-        let transfer = legs.first()?.1.id();
+        let paid = legs
+            .iter()
+            .map(|it| it.transfer)
+            .filter(|it| it.payee != it.payer && !come_back.contains(&it.id()));
+        let amount = Amount(paid.fold(0, |sum, leg| leg.amount.0.saturating_add(sum)));
+        let transfer = legs.first()?.transfer.id();
         (amount != Amount::ZERO).then_some(Captured { transfer, amount, recorded: *recorded })
     };
     Ok(turns.iter().filter_map(captured).collect())
 }
 
 async fn returned_legs(desk: &Desk, turns: &[Turn]) -> Result<Vec<OrderId>, Failure> {
-    let has_sent = |turn: &&Turn| turn.legs.iter().any(|(.., record)| record.departure().is_some());
+    let has_sent = |turn: &&Turn| turn.legs.iter().any(|it| it.record.departure().is_some());
     let senders = Vec::from_iter(turns.iter().filter(has_sent));
     let mut returned = Vec::new();
     for turns in senders.chunks(MAX_WIDTH as usize) {
-        let read =
-            |it: &&Turn| Work::ReadRecord(Recorded { record: it.legs[0].2, ..it.recorded }.into());
+        let read = |it: &&Turn| {
+            Work::ReadRecord(Recorded { record: it.legs[0].record, ..it.recorded }.into())
+        };
         let found =
             desk.until(WaitFor::Acknowledged).transfers(turns.iter().map(read).collect()).await;
         for (turn, found) in turns.iter().zip(found) {
@@ -244,8 +277,10 @@ async fn returned_legs(desk: &Desk, turns: &[Turn]) -> Result<Vec<OrderId>, Fail
                 Err(Halt::Unfinished(capture)) => capture.legs,
                 Err(Halt::Failed(why)) => return Err(why),
             };
-            let is_back = |it: &&(usize, _, _)| statuses.get(it.0) == Some(&LegStatus::Returned);
-            returned.extend(turn.legs.iter().filter(is_back).map(|(_, leg, _)| leg.id()));
+            let is_back = |it: &&PaidLeg| {
+                statuses.get(usize::from(it.position)) == Some(&LegStatus::Returned)
+            };
+            returned.extend(turn.legs.iter().filter(is_back).map(|it| it.transfer.id()));
         }
     }
     Ok(returned)

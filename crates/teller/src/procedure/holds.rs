@@ -5,8 +5,8 @@ use std::{fmt, num::NonZeroU64, str::FromStr, time::Duration};
 use borsh::BorshSerialize;
 
 use kedge_ledger::{
-    AccountId, Amount, Currency, Digest, HoldFault, Key, KeyedRequest, Leg, MAX_STEPS, OrderId,
-    Record, Reference, ScopedKey, ShardId, Step, Timestamp,
+    AccountId, Amount, Currency, Digest, Key, KeyedRequest, Leg, MAX_STEPS, OrderId, Record,
+    Reference, ScopedKey, ShardId, Step, Timestamp,
 };
 use kedge_service::{
     Catalog, CatalogReply, Hold, HoldPage, HoldState, Recorded, Refusal, Reply, Request,
@@ -15,6 +15,7 @@ use kedge_service::{
 use super::{
     Keyed,
     desk::{Desk, Halt},
+    payee_keys::PayeesCall,
 };
 use crate::{
     Answer, Failure, InvalidPayment, Kind, Payout, Task, Transfer, TransferId, WaitFor,
@@ -22,9 +23,6 @@ use crate::{
     likeness::Likeness,
     task::{Target, Work, request},
 };
-
-/// How often a hold is read for one call. It changes from unchanged to changed, and then to ended.
-const MAX_READS: usize = 3;
 
 /// The most holds of one shard that are released side by side.
 const MAX_DUE: u32 = 1024;
@@ -57,7 +55,7 @@ pub enum Capture {
 pub struct Manner {
     /// Whether what a capture does not take stays in the hold.
     pub keep: bool,
-    /// The hold's payee, if that is who asks. The key must then be [its own](Keyed::by).
+    /// The hold's payee, if that is who asks. The call then runs under [its own key](crate::key_of_payee).
     pub by: Option<AccountId>,
 }
 
@@ -129,8 +127,11 @@ impl Task {
             }
             Some(Capture::Split(_)) => Err(InvalidPayment::LegCount(MAX_STEPS - 1)),
         }?;
+        let (call, keyed) = PayeesCall::of(id.payer, manner.by, keyed);
         let likeness = Likeness::of_ending(id.hold, capture.clone(), &keyed);
-        Ok(Self::procedure((id, capture, manner, keyed), draw).with_likeness(likeness))
+        Ok(Self::procedure((id, capture, manner, keyed), draw)
+            .with_likeness(likeness)
+            .made_by(call))
     }
 
     /// Lists up to `limit` of an account's live holds, `after` the one that this account keeps. It
@@ -165,26 +166,21 @@ async fn draw(
     let digest = digest_of(id, capture.as_ref(), manner.keep, &keyed);
     let release = request(id.payer, digest, [Step::Release(id.hold)], keyed);
     let is_meant = |it: &Hold| it.payer == id.payer && manner.by.is_none_or(|by| by == it.payee);
-    for _ in 0..MAX_READS {
-        let outcome = match desk.hold(id.hold).await? {
-            HoldState::Live(hold) if is_meant(&hold) => {
-                let made = drawing(release.clone(), &hold, capture.clone(), manner.keep);
-                desk.write_or_replay((key, digest), made.map_err(Into::into)).await
-            }
-            // Only a live hold shows its payee, and nobody else may leave records in the payer's account.
-            HoldState::Ended if manner.by.is_none() || desk.has_proven_payee => {
-                match desk.replay(key, digest).await? {
-                    Some(outcome) => Ok(outcome),
-                    None => decline(&desk, id, release.clone()).await,
-                }
-            }
-            _ => desk.write_or_replay((key, digest), Err(Failure::NoSuchHold.into())).await,
-        };
-        if !matches!(outcome, Err(Halt::Failed(Failure::Hold(_, HoldFault::Changed)))) {
-            return outcome.map(Answer::Transfer);
+    let outcome = match desk.hold(id.hold).await? {
+        HoldState::Live(hold) if is_meant(&hold) => {
+            let made = drawing(&desk, release, &hold, capture, manner.keep);
+            desk.write_or_replay((key, digest), made.map_err(Into::into)).await
         }
-    }
-    Err(Failure::Unavailable(None).into())
+        // Only a live hold shows its payee, and nobody else may leave records in the payer's account.
+        HoldState::Ended if manner.by.is_none() || desk.has_proven_payee => {
+            match desk.replay(key, digest).await? {
+                Some(outcome) => Ok(outcome),
+                None => decline(&desk, id, release).await,
+            }
+        }
+        _ => desk.write_or_replay((key, digest), Err(Failure::NoSuchHold.into())).await,
+    };
+    outcome.map(Answer::Transfer)
 }
 
 /// Has the ledger decline the `release` of an ended hold, which makes the no as lasting as any other
@@ -231,15 +227,17 @@ fn capture_digest(content: &impl BorshSerialize, keep: bool) -> Digest {
     if keep { Kind::Capture.digest(&(content, "keep")) } else { Kind::Capture.digest(content) }
 }
 
-/// The request that makes `capture`, given the one that only releases `hold`. A hold that ends as it was
-/// placed takes the steps that every level has, and the ledger refuses those if it changes meanwhile.
+/// The request that makes `capture`, given the one that only releases `hold`. Below level 5 a hold cannot
+/// change, and ends by other steps.
 fn drawing(
+    desk: &Desk,
     mut release: KeyedRequest,
     hold: &Hold,
     capture: Option<Capture>,
     keep: bool,
 ) -> Result<KeyedRequest, Failure> {
-    let (is_as_placed, payer_slot) = (hold.changes == 0 && !keep, hold.payer.slot());
+    let (is_as_placed, payer_slot) =
+        (!desk.is_versioned() && hold.changes == 0 && !keep, hold.payer.slot());
     let legs = match &capture {
         None => Vec::new(),
         &Some(Capture::Payee { amount, reference }) => {

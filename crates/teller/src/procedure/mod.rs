@@ -14,6 +14,7 @@ mod exchanges;
 mod hold_history;
 mod holds;
 mod leftovers;
+mod payee_keys;
 mod refunds;
 mod tills;
 mod traces;
@@ -26,21 +27,25 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use kedge_ledger::{AccountId, Key, Seen, Timestamp};
+use kedge_ledger::{Key, Seen, Timestamp};
 
-use self::desk::{Desk, Halt, Order};
 pub use self::{
     accounts::{Change, CreditLine, NewAccount, account_name, naming},
     entries::{Adjustment, BadEntry, Instruction, StepFlaw},
     hold_history::{Captured, Ending, HoldReport},
     holds::{Capture, HoldId, Manner},
     leftovers::Leftovers,
+    payee_keys::key_of_payee,
     refunds::{FoundLeg, LegId, MAX_REFUNDS, Refund, Refunds, Unrefundable},
+};
+use self::{
+    desk::{Desk, Halt, Order},
+    payee_keys::PayeesCall,
 };
 use crate::{
     Answer, Answers, CallId, Failure, InvalidPayment, Task, Teller, Time, WaitFor,
     calls::{End, ItemId},
-    kind::own_key,
+    catalog::Payee,
     likeness::Likeness,
     task::Work,
 };
@@ -74,18 +79,19 @@ pub(crate) struct Running {
     call: Option<CallId>,
     /// The block that the writes of that call [rest on](Desk::after).
     premise: Option<Seen>,
+    /// Whom the captures among the steps of that call's write pay.
+    captures: Vec<Payee>,
     /// Whether any of its writes has been executed, or may yet be.
     has_written: bool,
 }
 
-impl Keyed {
-    /// The same for a call that a hold's `payee` makes, if it does. The key belongs to the hold's payer,
-    /// whose own keys and other payees' it must not use up.
-    #[must_use]
-    pub fn by(self, payee: Option<AccountId>) -> Self {
-        Self { key: payee.map_or(self.key, |it| own_key("payee", &(it, self.key))), ..self }
+impl Running {
+    pub(crate) fn captures(&self) -> &[Payee] {
+        &self.captures
     }
+}
 
+impl Keyed {
     pub(crate) fn check(&self) -> Result<(), InvalidPayment> {
         InvalidPayment::check_metadata(&self.metadata)
     }
@@ -133,7 +139,12 @@ impl Task {
         if is_forced { self.at_desk(|desk| desk.forces = true) } else { self }
     }
 
-    fn at_desk(self, prepare: fn(&mut Desk)) -> Self {
+    /// The same write, which may be a payee's `call`.
+    fn made_by(self, call: Option<PayeesCall>) -> Self {
+        if call.is_some() { self.at_desk(move |desk| desk.payees_call = call) } else { self }
+    }
+
+    fn at_desk(self, prepare: impl Fn(&mut Desk) + Send + Sync + 'static) -> Self {
         let Work::Run(procedure) = self.0 else { return self };
         let inner = procedure.start.clone();
         let start = Arc::new(move |mut desk| {
@@ -160,10 +171,10 @@ impl Teller {
             (self.wall_clock, self.level),
         );
         let (body, is_write) = ((procedure.start)(desk.clone()), procedure.is_write);
-        let (call, premise) = (None, None);
+        let (call, premise, captures) = (None, None, Vec::new());
         self.proceed(
             id,
-            Running { body, desk, is_write, expires, call, premise, has_written: false },
+            Running { body, desk, is_write, expires, call, premise, captures, has_written: false },
         );
     }
 
@@ -201,13 +212,15 @@ impl Teller {
                 return self.proceed(id, running);
             }
             Poll::Pending => {
-                let Order { works, wait_for, patience, premise } = running.desk.take_order();
+                let Order { works, wait_for, patience, premise, captures } =
+                    running.desk.take_order();
                 let expires = running.expires.min(self.now.saturating_add(patience));
                 let call = self.calls.begin(works.len(), expires, Some(id));
                 for work in works {
                     self.admit(call, work, (wait_for, expires), running.is_write);
                 }
-                self.procedures.insert(id, Running { call: Some(call), premise, ..running });
+                self.procedures
+                    .insert(id, Running { call: Some(call), premise, captures, ..running });
                 return;
             }
             Poll::Ready(Ok(answer)) => answer,

@@ -51,7 +51,9 @@ impl Story {
         self.keep(&Catalog::Children { parent: account(0), after: Some(label), limit: 9 });
         self.keep(&CatalogReply::Children(Vec::new()));
         let section = |block| Section::of(&block, MainHeight(1), 0).expect("the block is whole");
-        self.keep(&Sections([changed, expired].map(section).into()));
+        let sections = Sections([changed, expired].map(section).into());
+        self.keep(&sections.clone().without_steps());
+        self.keep(&sections);
         let faults = [
             HoldFault::Unknown,
             HoldFault::Exceeded(Amount(5)),

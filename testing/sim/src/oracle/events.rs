@@ -1,10 +1,10 @@
 //! Holds the sections that the stream of events is made of against the feed.
 
 use kedge_ledger::{
-    AccountId, Delivery, Outcome, Place, Receipt, Record, Requested, ScopedKey, Stay, StayEnd,
-    Transfer,
+    AccountId, Delivery, HoldChange, Outcome, Place, Receipt, Record, Requested, ScopedKey, Stay,
+    StayEnd, Transfer,
 };
-use kedge_service::{Entry, Fact, Hold, HoldChange, Section, Sections};
+use kedge_service::{Entry, Fact, Hold, Section, Sections};
 
 use super::{answers::Judge, model::Instant};
 

@@ -30,6 +30,8 @@ class LegOutcome(Model):
     """In a split or an entry, the id that `refund_of`, statements and events give this leg."""
     step: int | None = None
     """In an entry, the position of the step that paid it."""
+    hold: str | None = None
+    """In an entry, the hold that it was captured from."""
 
 
 class Transfer(Model):

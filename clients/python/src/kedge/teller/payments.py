@@ -172,21 +172,30 @@ def cancel(
     payer: AccountRef,
     key: str,
     *,
+    hold: str | None = None,
     wait_for: WaitFor = "settled",
     timeout: float | None = None,
 ) -> Steps[Transfer]:
-    """Returns once it is certain that `key` pays nobody. It raises `TooLate` if it has paid."""
-    write = Write("/v1/keys/cancel", _key_fields(payer, key), wait_for, timeout)
+    """Returns once it is certain that `key` pays nobody. It raises `TooLate` if it has paid.
+
+    For a call with `by`, give that account in place of the payer, and the `hold`.
+    """
+    write = Write("/v1/keys/cancel", _key_fields(payer, key, hold), wait_for, timeout)
     outcome = Outcome[Transfer](key)
     yield from caller.attempt_write(outcome, Transfer, write)
     return or_raise(outcome.of_cancellation())
 
 
 def find(
-    caller: Caller, payer: AccountRef, key: str, *, timeout: float | None = None
+    caller: Caller,
+    payer: AccountRef,
+    key: str,
+    *,
+    hold: str | None = None,
+    timeout: float | None = None,
 ) -> Steps[Transfer | None]:
     """The key's outcome, whatever its status. After None, an attempt may still arrive."""
-    body = to_json(_key_fields(payer, key))
+    body = to_json(_key_fields(payer, key, hold))
     try:
         return (yield from caller.read(Transfer, "/v1/keys/read", timeout, body))
     except ReadFailed as error:
@@ -233,6 +242,7 @@ def _send_batch(
     return [it.error if isinstance(it, BatchError) else it for it in answer.transfers]
 
 
-def _key_fields(payer: AccountRef, key: str) -> dict[str, object]:
+def _key_fields(payer: AccountRef, key: str, hold: str | None) -> dict[str, object]:
     """They go in the body, since a proxy may change a path."""
-    return {"account": account_text(payer), "key": check_name(key)}
+    fields: dict[str, object] = {"account": account_text(payer), "key": check_name(key)}
+    return fields if hold is None else fields | {"hold": hold}

@@ -74,3 +74,31 @@ fn an_account_whose_shard_is_silent_does_not_hide_an_unindexed_refund() {
     let again = refunded.send();
     assert_eq!(again["id"], refunded.id, "{again}");
 }
+
+#[test]
+fn a_refund_of_an_entry_that_cannot_be_read_is_replayed_for_its_own_leg_and_no_other() {
+    let Refunded { teller, proxy, dev: _dev, .. } = &Refunded::new();
+    let call = |route: &str, key: &str, mut body: Value| -> Value {
+        body["timeout_ms"] = 60_000.into();
+        serde_json::from_str(&teller.call(route, key, &body.to_string()).unwrap()).unwrap()
+    };
+    call("POST /v1/accounts", "ann", json!({ "name": "ann" }));
+    call("POST /v1/accounts", "promo", json!({ "parent": "@ann", "name": "promo" }));
+    for to in ["@ann", "@ann~promo"] {
+        call("POST /v1/transfers", to, json!({ "from": "1", "to": to, "amount": "50" }));
+    }
+    let steps = [("@ann~promo", "2"), ("@ann", "4"), ("@ann~promo", "6")]
+        .map(|(from, to)| json!({ "from": from, "to": to, "amount": "7" }));
+    let order = call("POST /v1/entries", "order", json!({ "steps": steps }));
+    let route = format!("POST /v1/transfers/{}/refunds", order["id"].as_str().unwrap());
+    let refund = |leg: u8| call(&route, "undo", json!({ "leg": leg }));
+    let fee = refund(2);
+    assert_eq!(fee["status"], "credited", "{fee}");
+
+    proxy.fail(|_, request| {
+        matches!(request, Request::Order(_) | Request::Probes(_)).then_some(Refusal::NotKept.into())
+    });
+    // The last leg has the first leg's next nonce, which the second would have in a split.
+    assert_eq!(refund(1)["reason"], "not_kept");
+    assert_eq!(refund(2)["id"], fee["id"]);
+}

@@ -1,19 +1,21 @@
 //! The table of keys: a row for each use of an idempotency key, one for each adoption of a bucket, and
-//! one for each second key under its series. The last finds a resent refund's key once its
-//! leg cannot be read. The decision of an entry that travels has a row under the entry's key, which only
+//! one for each second key, and each refund's name for its leg, under its series. Those find a resent refund's
+//! key once its leg cannot be read. The decision of an entry that travels has a row under the entry's key, which only
 //! a listing shows. A backup learns from it how the entry ended, without the block.
 //!
 //! A row names its key by its [`Fingerprint`].
 
-use std::ops::RangeInclusive;
+use std::{cell::LazyCell, collections::BTreeMap, ops::RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    CallKind, Debit, Digest, Height, KeyUse, Nonce, Outcome, Piece, Place, Record, ScopedKey,
-    Sequence, ShardId, Tag,
+    Block, CallKind, Debit, Digest, Height, KeyUse, Nonce, Outcome, Piece, Place, Record,
+    ScopedKey, Sequence, ShardId, Tag,
 };
 use kedge_locality::{Room, WINDOW, prefetch, spread};
-use kedge_service::{Fingerprint, KeyListing, KeyPage, KeySeries, ListedKey, MAX_PAGE, Usage};
+use kedge_service::{
+    Executed, Fingerprint, KeyListing, KeyPage, KeySeries, ListedKey, MAX_PAGE, Usage,
+};
 use kedge_shard::{Adoption, AnchoredBlock};
 use kedge_store::runs::Batch;
 
@@ -22,7 +24,7 @@ use super::{
     lookups::read,
     packing::{pack, pack_pairs, pair_at},
 };
-use crate::history::History;
+use crate::history::{History, annex::requests_in};
 
 /// No key's group has the top bit.
 const ADOPTIONS: u64 = 1 << 63;
@@ -119,7 +121,7 @@ pub(super) fn rows(AnchoredBlock { block, .. }: &AnchoredBlock) -> Batch {
             batch.push_with(ADOPTIONS, 0, |room| pack(&adoption, room));
         }
     }
-    let (mut keys, mut rows) = (Vec::new(), Vec::new());
+    let (mut keys, mut rows, noted) = (Vec::new(), Vec::new(), LazyCell::new(|| noted_in(block)));
     let runs = block.records.chunks(RUN_RECORDS);
     for (run, first) in runs.zip((0..).step_by(RUN_RECORDS)) {
         keys.clear();
@@ -153,10 +155,20 @@ pub(super) fn rows(AnchoredBlock { block, .. }: &AnchoredBlock) -> Batch {
                 && let Some(series) = KeySeries::used_by(&block.records[index as usize])
             {
                 batch.push_with(group_of(series), index, |room| pack(&series, room));
+                if let Some(series) = noted.get(&index) {
+                    batch.push_with(group_of(*series), index, |room| pack(series, room));
+                }
             }
         }
     }
     batch
+}
+
+/// The series that refunds have noted, by the positions of their records.
+fn noted_in(block: &Block) -> BTreeMap<u32, KeySeries> {
+    let refunds = requests_in(block, &KeySeries::may_be_noted(&block.records), None);
+    let noted = |it: Executed| Some((it.place.index, KeySeries::noted_by(&it.request)?));
+    refunds.into_iter().flatten().filter_map(noted).collect()
 }
 
 impl History {

@@ -1,7 +1,7 @@
 //! Final blocks, as the stream of events reads them.
 
-use kedge_ledger::{Height, Place};
-use kedge_service::{MAX_SECTIONS, Refusal, Section, Sections};
+use kedge_ledger::{Height, Level, Place};
+use kedge_service::{MAX_SECTIONS, Refusal, Reply, Section, Sections};
 
 use super::{Past, Result};
 
@@ -11,7 +11,7 @@ const REPLY_BYTES: usize = 1 << 20;
 impl Past<'_> {
     /// As many sections as one step allows. What comes before a block that cannot be given is
     /// given, and only the next question is refused.
-    pub(super) fn sections(&self, from: Place) -> Result<Sections> {
+    pub(super) fn events(&self, from: Place, level: Level) -> Result<Reply> {
         let mut sections = vec![self.section(from)?];
         let mut size_bytes = 0;
         while let Some(last) = sections.last() {
@@ -23,7 +23,12 @@ impl Past<'_> {
             let Ok(section) = self.section(last.next) else { break };
             sections.push(section);
         }
-        Ok(Sections(sections))
+        let sections = Sections(sections);
+        Ok(Reply::Events(if level >= Level::EXPLICIT {
+            sections
+        } else {
+            sections.without_steps()
+        }))
     }
 
     fn section(&self, Place { height, index }: Place) -> Result<Section> {

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, mem};
 
 use kedge_ledger::{
-    AccountId, BucketId, Bundle, Evidence, Height, Place, SaltedBatch, Sequence, ShardId, Snapshot,
-    Standing, Timestamp,
+    AccountId, BucketId, Bundle, Evidence, Height, Level, Place, SaltedBatch, Sequence, ShardId,
+    Snapshot, Standing, Timestamp,
 };
 use kedge_service::{MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
 use kedge_shard::View;
@@ -22,6 +22,8 @@ const EVIDENCE_RECEIPTS: usize = 16;
 /// A query that is under way. Only the field for its own kind is used.
 pub(crate) struct Reading {
     query: Query,
+    /// What every reader is known to decode.
+    level: Level,
     /// The query's time, if an earlier record may yet be applied, and the refusal to give then.
     unsettled: Option<(Timestamp, Refusal)>,
     feed: Feed,
@@ -34,7 +36,20 @@ pub(crate) struct Reading {
 impl Reading {
     pub(crate) fn new(query: Query) -> Box<Self> {
         let (feed, standings, snapshot, in_flight) = Default::default();
-        Box::new(Self { query, unsettled: None, feed, standings, snapshot, in_flight })
+        Box::new(Self {
+            query,
+            level: Level::BASE,
+            unsettled: None,
+            feed,
+            standings,
+            snapshot,
+            in_flight,
+        })
+    }
+
+    /// Lets the reply have what a ledger at `level` may.
+    pub(crate) fn allow(&mut self, level: Level) {
+        self.level = level;
     }
 
     /// Has the query end in `refusal`, unless a later record shows that all from before `time` are there.
@@ -74,7 +89,7 @@ impl Reading {
             Query::SenderOf(place) => {
                 Some(Reply::Departure(history.steadily(|| past.sender_of(place))?))
             }
-            Query::Events(from) => Some(Reply::Events(history.steadily(|| past.sections(from))?)),
+            Query::Events(from) => Some(history.steadily(|| past.events(from, self.level))?),
             Query::FirstSince(time) => {
                 Some(Reply::Record(history.steadily(|| past.first_since(time))?))
             }

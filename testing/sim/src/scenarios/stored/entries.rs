@@ -92,8 +92,7 @@ impl Run {
 
 fn part(key: u8, hold: HoldId, amount: u64, by: AccountId) -> Task {
     let capture = Capture::Payee { amount: Some(Amount(amount)), reference: Reference::default() };
-    Task::draw(hold, Some(capture), Manner { keep: true, by: Some(by) }, keyed(key).by(Some(by)))
-        .unwrap()
+    Task::draw(hold, Some(capture), Manner { keep: true, by: Some(by) }, keyed(key)).unwrap()
 }
 
 pub(super) fn amounts(transfer: &Transfer) -> Vec<u64> {
@@ -137,7 +136,7 @@ fn an_entry_runs_once_and_a_hold_keeps_its_id_through_a_rebuild_and_a_move() -> 
     }
 
     let greedy = Adjustment { hold, amount: Some(Amount(5)), lifetime_s: None, by: Some(shop) };
-    let greedy = Task::adjust(greedy, Default::default(), keyed(7).by(Some(shop))).unwrap();
+    let greedy = Task::adjust(greedy, Default::default(), keyed(7)).unwrap();
     assert_eq!(run.chore(greedy, MAX_TIMEOUT)?, Answer::Failed(Failure::Hold(0, HoldFault::Grows)));
     assert_eq!(run.holder_of(ann)?.held, Amount(4));
     assert_eq!(run.outcome_of(&Task::release(hold, keyed(8)).unwrap())?.status, Status::Done);

@@ -205,6 +205,7 @@ fn is_fair(failure: Failure) -> bool {
                 | ExceedsHold(_)
                 | ExceedsRefundable(_)
                 | NoSuchPayee(_)
+                | Failure::NoPayeeInStep(..)
                 | NotRefundable(_)
         ),
     }

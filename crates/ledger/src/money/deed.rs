@@ -1,20 +1,61 @@
-//! What a request did. Tellers, holds, refunds and events all read it here.
+//! What a request did. Answers, holds, refunds, events and payout files all read it here.
 //!
 //! Any owner can sign any steps, with any digest and second key. So this goes by the steps and by the
 //! records that they left, and by nothing that the signer says of them.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use kedge_ledger::{
-    AccountId, Amount, Currency, Key, KeyedRequest, Leg, Measure, Note, OrderId, Record, Step,
-    StepSet, Transfer,
-};
+use crate::{AccountId, Amount, Currency, Leg, Note, OrderId, Record, Step, Transfer};
 
 /// The steps of a request that was done, each with the records that it left.
 #[derive(Clone, Debug, Default)]
 pub struct Deed<'a>(Vec<(Step, &'a [Record])>);
+
+/// A payment that a request made. Money that is held, released or lent is none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PaidLeg {
+    /// Its position among the request's legs, by which a refund names it.
+    pub position: u8,
+    /// The position of the step that paid it.
+    pub step: u8,
+    /// Its id, payer, payee and amount.
+    pub transfer: Transfer,
+    /// Its debit.
+    pub record: Record,
+    /// The hold that it was paid from, if it is a capture.
+    pub drawn: Option<Draw>,
+}
+
+/// Where a capture's money came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Draw {
+    /// The hold's id.
+    pub hold: OrderId,
+    /// The position of the step that took the money out of it.
+    pub step: u8,
+}
+
+/// One change of a hold, with what was paid from the hold by it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HoldTurn {
+    /// The step that made it, unless the hold expired.
+    pub step: Option<Step>,
+    /// What the hold had, and has.
+    pub change: HoldChange,
+    /// The legs of its capture.
+    pub legs: Vec<PaidLeg>,
+}
+
+impl HoldTurn {
+    /// The end of a hold whose money came `back` by no request. Only an expiry does that.
+    pub fn of_expiry(hold: OrderId, back: Transfer) -> Self {
+        let Transfer { payee: payer, currency, amount: before, .. } = back;
+        let change = HoldChange { hold, payer, currency, before, after: Amount::ZERO };
+        Self { step: None, change, legs: Vec::new() }
+    }
+}
 
 /// What one step did to a hold that was there before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -60,46 +101,31 @@ impl<'a> Deed<'a> {
         &self.0
     }
 
-    /// The payments that it made, each with its record. Money that is held, released or lent is none.
-    pub fn legs(&self) -> impl Iterator<Item = (Transfer, Record)> {
-        self.0.iter().filter_map(|&(step, records)| leg_of(step, records))
-    }
-
-    /// What it did to a hold, if it changed or ended just one, once.
-    pub fn hold_change(&self) -> Option<HoldChange> {
-        let mut changes =
-            self.0.iter().filter_map(|&(step, records)| HoldChange::of(step, records));
-        changes.next().filter(|_| changes.next().is_none())
-    }
-
-    /// The change of the hold that it captured: it has legs, the hold's payer paid them all, and they
-    /// are within what left the hold.
-    pub fn capture(&self) -> Option<HoldChange> {
-        let change = self.hold_change()?;
-        let drawn = change.before.checked_sub(change.after)?;
-        let mut left = drawn;
-        for (leg, _) in self.legs() {
-            left = left.checked_sub(leg.amount).filter(|_| leg.payer == change.payer)?;
+    /// The payments that it made, in the order of its steps.
+    pub fn legs(&self) -> Vec<PaidLeg> {
+        let mut legs = Vec::new();
+        for (step, &(own, records)) in (0..=u8::MAX).zip(&self.0) {
+            let Some((transfer, record)) = leg_of(own, records) else { continue };
+            let drawn = own.changed_hold().map(|hold| Draw { hold, step });
+            legs.push(PaidLeg { position: legs.len() as u8, step, transfer, record, drawn });
         }
-        (left < drawn).then_some(change)
+        for (step, &(own, records)) in (0..=u8::MAX).zip(&self.0) {
+            if let Some((change, amount)) = handed_to_payer(own, records) {
+                draw_split(&mut legs, Draw { hold: change.hold, step }, change.payer, amount);
+            }
+        }
+        legs
     }
 
-    /// The step that took this `nonce` of a hold's account, its change, and the positions among the
-    /// [legs](Self::legs) of those that were paid from the hold by it.
-    pub fn change_at(&self, nonce: OrderId) -> Option<(Step, HoldChange, Range<usize>)> {
+    /// The change that took this `nonce` of a hold's account.
+    pub fn turn_at(&self, nonce: OrderId) -> Option<HoldTurn> {
         let took_it =
             |records: &[Record]| matches!(records, [Record::Paid(it), ..] if it.id() == nonce);
         let position = self.0.iter().position(|(_, records)| took_it(records))?;
         let (step, records) = self.0[position];
-        let earlier = self.0[..position].iter().filter_map(|&(step, it)| leg_of(step, it)).count();
-        let legs = match step {
-            _ if step.pays() => earlier..earlier.saturating_add(1),
-            Step::Release(_) | Step::Capture { .. } if self.capture().is_some() => {
-                0..self.legs().count()
-            }
-            _ => 0..0,
-        };
-        Some((step, HoldChange::of(step, records)?, legs))
+        let mut legs = self.legs();
+        legs.retain(|leg| leg.drawn.is_some_and(|it| usize::from(it.step) == position));
+        Some(HoldTurn { step: Some(step), change: HoldChange::of(step, records)?, legs })
     }
 
     /// A sweep of nothing leaves no record, and a later step's record can look like a sweep's. So only
@@ -124,23 +150,28 @@ impl<'a> Deed<'a> {
     }
 }
 
-/// The payment that `step` makes, if its amount is as it is given.
-pub fn fixed_leg(step: Step) -> Option<Leg> {
-    match step {
-        Step::Pay(leg) | Step::Compute { leg, measure: Measure::Forced, less: StepSet(0) } => {
-            Some(leg)
-        }
-        _ => None,
+/// The change and the amount, if `step` gives a hold's money to its payer for the next steps to pay out.
+/// An adjustment never does, so no entry does: each of an entry's captures is one step.
+fn handed_to_payer(step: Step, records: &[Record]) -> Option<(HoldChange, Amount)> {
+    let change = HoldChange::of(step, records)?;
+    if let Step::Capture { amount, .. } = step {
+        let amount = amount.map_or(change.before, |it| Amount(it.get()));
+        return (!step.pays()).then_some((change, amount));
     }
+    matches!(step, Step::Release(_)).then_some((change, change.before))
 }
 
-/// The second key and the payment of a request that has the shape of a refund.
-pub fn refund_claim(request: &KeyedRequest) -> Option<(Key, Leg)> {
-    match request.steps[..] {
-        [step] => {
-            request.second_key.zip(fixed_leg(step).filter(|leg| leg.payer == request.id.scope))
-        }
-        _ => None,
+/// Marks the payments of `payer` that are the very next steps after `draw`, unless they exceed its `amount`.
+fn draw_split(legs: &mut [PaidLeg], draw: Draw, payer: AccountId, amount: Amount) {
+    let first = legs.partition_point(|leg| leg.step <= draw.step);
+    let later = &mut legs[first..];
+    let follows = |(leg, step): &(&PaidLeg, u8)| {
+        leg.step == *step && leg.transfer.payer == payer && leg.drawn.is_none()
+    };
+    let count = later.iter().zip(draw.step.saturating_add(1)..=u8::MAX).take_while(follows).count();
+    let split = &mut later[..count];
+    if split.iter().try_fold(amount, |left, leg| left.checked_sub(leg.transfer.amount)).is_some() {
+        split.iter_mut().for_each(|leg| leg.drawn = Some(draw));
     }
 }
 

@@ -1,0 +1,219 @@
+//! The keys of a hold's payee, which a cancellation must find although they are kept apart.
+//!
+//! A payee's call runs in its payer's account, under a [key](key_of_payee) that neither the payer nor
+//! another payee can use up. Its caller may later cancel the key that it gave, under either account. So the
+//! call first leaves a **notice** in both, waits until those are final, and then looks whether the key is
+//! cancelled in either. A cancellation takes the key first, and then looks for a notice. Each writes before
+//! it reads, so at least one of the two sees the other.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{AccountId, Key, KeyedRequest, ScopedKey, Step};
+
+use super::{
+    Keyed,
+    desk::{Desk, Halt},
+};
+use crate::{Answer, Failure, Status, Task, Transfer, WaitFor, kind::own_key, task::Work};
+
+/// A call that a hold's payee makes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PayeesCall {
+    parties: Parties,
+    /// As the caller gave it.
+    key: Key,
+}
+
+/// What a notice says. It is stored, so its encoding must never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Parties {
+    payer: AccountId,
+    payee: AccountId,
+}
+
+/// The notices that an account can have for one key.
+#[derive(Clone, Copy, BorshSerialize)]
+enum Notice {
+    /// It names the parties of the first call.
+    First,
+    /// A call between other parties has had the same key.
+    Several,
+}
+
+/// The key under which a `payee`'s call runs in its payer's account.
+pub fn key_of_payee(payee: AccountId, key: Key) -> Key {
+    own_key("payee", &(payee, key))
+}
+
+impl PayeesCall {
+    /// The call with the key of `keyed`, if it is `by` a payee, and what its request is made with.
+    pub(super) fn of(
+        payer: AccountId,
+        by: Option<AccountId>,
+        keyed: Keyed,
+    ) -> (Option<Self>, Keyed) {
+        let call = by.map(|payee| Self { parties: Parties { payer, payee }, key: keyed.key });
+        (call, Keyed { key: call.map_or(keyed.key, |it| it.id().key), ..keyed })
+    }
+
+    fn id(self) -> ScopedKey {
+        ScopedKey { scope: self.parties.payer, key: key_of_payee(self.parties.payee, self.key) }
+    }
+
+    /// Makes sure that no cancellation can miss the call's `request`. It gives that request's outcome if
+    /// it has one already, or gets one because its key has been cancelled.
+    pub(super) async fn give_notice(
+        self,
+        desk: &Desk,
+        request: &KeyedRequest,
+    ) -> Result<Option<Transfer>, Halt> {
+        // A resend needs no payee's shard.
+        if let Some(outcome) = desk.replay(request.id, request.digest).await? {
+            return Ok(Some(outcome));
+        }
+        let (desk, Parties { payer, payee }) = (desk.after(None), self.parties);
+        let crowded = self.leave(&desk, Notice::First, vec![payer, payee]).await?;
+        self.leave(&desk, Notice::Several, crowded).await?;
+
+        let recall = |scope| Task::recall(ScopedKey { scope, key: self.key }).0;
+        let at_once = desk.until(WaitFor::Acknowledged);
+        for found in at_once.transfers([payer, payee].map(recall).into()).await {
+            match found {
+                Ok(it) if it.status == Status::Cancelled => {
+                    at_once.transfer(Task::cancel(request.id).0).await.map_err(undecided)?;
+                    return desk
+                        .replay(request.id, request.digest)
+                        .await?
+                        .ok_or(Failure::Unknown.into())
+                        .map(Some);
+                }
+                Ok(_)
+                | Err(Halt::Failed(
+                    Failure::NotFound | Failure::DoneBeforeRestore | Failure::UnknownBeforeRestore,
+                )) => {}
+                Err(halt) => return Err(undecided(halt).into()),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Leaves a final `notice` in each of `accounts`, and gives those that have another call's in its place.
+    async fn leave(
+        self,
+        desk: &Desk,
+        notice: Notice,
+        accounts: Vec<AccountId>,
+    ) -> Result<Vec<AccountId>, Failure> {
+        if accounts.is_empty() {
+            return Ok(accounts);
+        }
+        let metadata = match notice {
+            Notice::First => borsh::to_vec(&self.parties).expect("writing to memory cannot fail"),
+            Notice::Several => Vec::new(),
+        };
+        // A check with no bounds leaves no record but that of its key, and so no line and no event.
+        let write = |&account: &AccountId| {
+            let keyed = Keyed { metadata: metadata.clone(), ..notice.key_for(self.key).into() };
+            let check = Step::Check { account, at_least: None, at_most: None };
+            Task::steps(account, vec![check], keyed).expect("it is one short step").0
+        };
+        let results =
+            desk.until(WaitFor::Final).transfers(accounts.iter().map(write).collect()).await;
+        let mut crowded = Vec::new();
+        for (account, result) in accounts.into_iter().zip(results) {
+            match result {
+                Err(Halt::Failed(Failure::KeyReused)) => crowded.push(account),
+                // This teller cancels no key of such an account either, or refuses to look for the notice.
+                Ok(_)
+                | Err(Halt::Failed(
+                    Failure::NotOwner(_)
+                    | Failure::NotAllowed(_)
+                    | Failure::NoSuchAccount(_)
+                    | Failure::DoneBeforeRestore,
+                )) => {}
+                Err(halt) => return Err(undecided(halt)),
+            }
+        }
+        Ok(crowded)
+    }
+
+    /// The call that has left a notice of `id` in that key's account, if one has.
+    async fn noticed(desk: &Desk, id: ScopedKey) -> Result<Option<Self>, Failure> {
+        let is_for_write = desk.wait_for != WaitFor::Acknowledged;
+        let read = |notice: Notice| {
+            let id = ScopedKey { key: notice.key_for(id.key), ..id };
+            Work::ReadKey { id, with_content: true, is_for_write }
+        };
+        let reads = [Notice::First, Notice::Several].map(read).into();
+        let mut found = Vec::new();
+        for result in desk.until(WaitFor::Acknowledged).transfers(reads).await {
+            found.push(match result {
+                Ok(notice) => notice.content,
+                Err(Halt::Failed(Failure::NotFound)) => None,
+                Err(halt) => return Err(undecided(halt)),
+            });
+        }
+        if found[1].is_some() {
+            return Err(Failure::KeyShared);
+        }
+        // An owner can sign any notice, and then speaks only for itself.
+        let parties = found[0].as_ref().and_then(|it| borsh::from_slice(&it.metadata).ok());
+        let is_party = |it: &Parties| [it.payer, it.payee].contains(&id.scope);
+        Ok(parties.filter(is_party).map(|parties| Self { parties, key: id.key }))
+    }
+
+    /// What the call's `outcome` means to somebody who has asked under the account `scope`. A payer may
+    /// have meant a call of its own, and must not take a payee's for that.
+    fn told_to(self, scope: AccountId, outcome: Result<Transfer, Halt>) -> Result<Transfer, Halt> {
+        let has_run = |it: &Transfer| it.status != Status::Cancelled;
+        match outcome {
+            _ if scope == self.parties.payee => outcome,
+            Ok(it) if has_run(&it) => Err(Failure::KeyShared.into()),
+            Err(Halt::Unfinished(it)) if has_run(&it) => Err(Failure::KeyShared.into()),
+            outcome => outcome,
+        }
+    }
+}
+
+impl Notice {
+    fn key_for(self, key: Key) -> Key {
+        own_key("notice", &(self, key))
+    }
+}
+
+impl Task {
+    /// Reads the outcome of the call that a hold's payee has made with the key `id`, for a caller who has
+    /// found that key `is_cancelled`, or unused. It gives [`Answer::Noticed`].
+    pub fn read_payees_key(id: ScopedKey, is_cancelled: bool) -> Self {
+        let read = move |desk: Desk, id: ScopedKey| async move {
+            let desk = desk.until(WaitFor::Acknowledged);
+            // A payer's unused key is nobody's word on a payee's.
+            let is_meant = |it: &PayeesCall| is_cancelled || it.parties.payee == id.scope;
+            let Some(call) = PayeesCall::noticed(&desk, id).await?.filter(is_meant) else {
+                return Ok(Answer::Noticed(None));
+            };
+            let outcome = desk.transfer(Task::read_key(call.id(), false).0).await;
+            let has_run = call.told_to(id.scope, outcome)?.status != Status::Cancelled;
+            Ok(Answer::Noticed((has_run || !is_cancelled).then_some(call.id())))
+        };
+        Self::procedure(id, read).reading()
+    }
+}
+
+/// Calls off what a payee has asked for with the key `id`, which has just been cancelled. If that comes
+/// too late, it gives that call's outcome.
+pub(super) async fn cancel_noticed(desk: &Desk, id: ScopedKey) -> Result<Option<Transfer>, Halt> {
+    let Some(call) = PayeesCall::noticed(desk, id).await? else { return Ok(None) };
+    let outcome = match desk.transfer(Task::cancel(call.id()).0).await {
+        Err(Halt::Unfinished(it)) if it.status == Status::Cancelled => Err(Failure::Unknown.into()),
+        outcome => outcome,
+    };
+    Ok(Some(call.told_to(id.scope, outcome)?).filter(|it| it.status != Status::Cancelled))
+}
+
+/// What a caller is told of a `halt` that is about another key than its own.
+fn undecided(halt: Halt) -> Failure {
+    match halt {
+        Halt::Failed(why) => why,
+        Halt::Unfinished(_) => Failure::Unavailable(None),
+    }
+}
