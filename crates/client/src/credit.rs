@@ -10,14 +10,17 @@ use std::{
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{Account, AccountId, Amount, Epoch, Nonce, Place, Record, Step, Timestamp};
+use kedge_ledger::{Account, AccountId, Amount, Nonce, Place, Record, Step, Timestamp};
 use kedge_service::{
     Catalog, CatalogReply, Credit, Cursor, Line, MAX_PAGE, Recorded, Refusal, Selection,
 };
 use tokio::time::sleep;
 
 use crate::boxed;
-use crate::{Client, homes::SILENCE};
+use crate::{
+    Client, Cut,
+    homes::{Locator, SILENCE},
+};
 
 /// The most tills whose statements are read at once.
 const TILLS_AT_ONCE: usize = 16;
@@ -111,10 +114,22 @@ impl Client {
         }
     }
 
-    /// What to call the money that each account had at some past height.
+    /// What to call the money that each account had at `cut`.
     #[boxed]
-    pub async fn past_figures(&self, accounts: &[AccountId]) -> Result<Vec<Figure>, Error> {
-        self.figures(accounts, None, |id| self.home_of(id).epoch > Epoch(0)).await
+    pub async fn past_figures(
+        &self,
+        cut: &Cut,
+        accounts: &[AccountId],
+    ) -> Result<Vec<Figure>, Error> {
+        let have_left = async {
+            let (locator, mut have_left) = (Locator::new(&self.access, cut), Vec::new());
+            for &id in accounts {
+                let (shard, _) = locator.locate(id.bucket()).await.ok()?;
+                have_left.push(shard != self.shard_of(id));
+            }
+            Some(have_left)
+        };
+        self.figures(accounts, None, have_left).await
     }
 
     /// The tills that lend in the bucket of `borrower`, each after the account that it lends for.
@@ -209,21 +224,21 @@ impl Client {
         since: Option<Timestamp>,
         lines: &[Line],
     ) -> Result<Figure, Error> {
-        let has_left = |id| lines.iter().any(|it| it.recorded.shard != self.shard_of(id));
-        Ok(self.figures(&[account], since, has_left).await?[0])
+        let has_left = || lines.iter().any(|it| it.recorded.shard != self.shard_of(account));
+        Ok(self.figures(&[account], since, async { Some(vec![has_left()]) }).await?[0])
     }
 
     /// The accounts' present homes say what to call their money. While those are silent, the former
-    /// homes of an account that `has_left` them can.
+    /// homes can for the accounts that `have_left` them since the time in question.
     async fn figures(
         &self,
         accounts: &[AccountId],
         since: Option<Timestamp>,
-        has_left: impl Fn(AccountId) -> bool,
+        have_left: impl Future<Output = Option<Vec<bool>>>,
     ) -> Result<Vec<Figure>, Error> {
         let one_by_one = async {
             sleep(SILENCE).await;
-            let left = Vec::from_iter(accounts.iter().map(|&id| (id, has_left(id))));
+            let left = Vec::from_iter(accounts.iter().copied().zip(have_left.await?));
             if left.iter().all(|it| !it.1) {
                 return None;
             }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use kedge_client::{Client, Error, Fate, Stage};
+use kedge_client::{Client, Error, Fate, Figure, Stage};
 use kedge_ledger::{
     AccountId, Epoch, Height, NodeId, Opening, Order, Orders, Record, Signed,
     testing::{account, shard, transfer},
@@ -20,8 +20,9 @@ use kedge_service::{Cursor, Opened, Query, Refusal, Request};
 use tokio::{join, runtime::Runtime, sync::Semaphore};
 
 use crate::{
-    common::{BALANCE, Dev, PATIENCE},
+    common::{BALANCE, Dev, PATIENCE, eventually},
     proxy::Proxy,
+    restores::teller_of,
 };
 
 /// It knows only the genesis map.
@@ -517,5 +518,24 @@ fn resends_that_each_get_part_of_the_answers_settle_a_large_batch_between_them()
             let is_replayed = |it: &&Fate| matches!(it, Fate::Acknowledged(it) if it.replayed);
             assert_eq!(fates.iter().filter(is_replayed).count() as u64, 30 * (attempt + 1));
         }
+    });
+}
+
+/// YA5. The former home knows nothing of a loan that was made after the move.
+#[test]
+fn a_former_home_does_not_say_whose_money_an_account_had_after_it_left() {
+    let dev = Dev::with_teller(&["--shards", "2", "--custodial", "--credit"]);
+    dev.ask("move 3 --to 0");
+    let (teller, terms) = (teller_of(&dev), r#"{"min": "-5000", "wait_for": "final"}"#);
+    eventually("the credit is given", || {
+        teller.call("PATCH /v1/accounts/3", "credit", terms).filter(|it| it.contains("-5000"))
+    });
+    Runtime::new().unwrap().block_on(async {
+        let client = newcomer(&dev);
+        let (cut, debtor) = (client.cut(None).await.unwrap(), [account(3)]);
+        assert_eq!(client.past_figures(&cut, &debtor).await, Ok(vec![Figure::Funds]));
+        stop_shard(&dev, 0);
+        let figures = client.with_timeout(Duration::from_secs(5)).past_figures(&cut, &debtor).await;
+        assert!(figures.is_err(), "{figures:?}");
     });
 }
