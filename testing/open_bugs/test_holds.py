@@ -39,8 +39,10 @@ def test_a_hold_that_its_payer_never_had_leaves_the_key_free(site, trigger):
 def test_a_refused_entry_names_the_step_that_is_at_fault(site, trigger):
     ledger = Dev(site)
     payer = ledger.open(500)
-    euros = ledger.teller.open("euros", parent=payer, currency="EUR")
-    steps = [terms(payer, 3 if trigger else 5, 1), terms(euros, 3, 1, currency="EUR")]
+    frozen = ledger.teller.open("frozen", parent=payer)
+    ledger.teller.update(frozen, frozen=True).ok()
+    rekey = {"update": frozen, "owner": ledger.new_key("owner.key")}
+    steps = [terms(payer, 3, 1), {"check": frozen if trigger else payer}, rekey]
     refused = ledger.teller.post("entries", {"steps": steps})
-    assert refused.code == 404, refused
-    promise(refused["step"] == 1, refused)
+    assert refused.code == 403, refused
+    promise(refused["step"] == 2, refused)
