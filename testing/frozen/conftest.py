@@ -14,7 +14,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 KEDGE = Path(os.environ.get("KEDGE", ROOT / "target/debug/kedge")).resolve()
 FIRST = ["9ce1192c/whole", "9ce1192c/pruned", "9ce1192c/holed", "9ce1192c/killed"]
-USED = ["249b0461/used", "1858dafc/used"]
+USED = ["249b0461/used", "1858dafc/used", "4a168be5/used"]
 BELOW_LEVEL_4 = [*FIRST, "249b0461/used"]
 FROZEN = [*FIRST, *USED]
 

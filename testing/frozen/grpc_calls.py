@@ -87,6 +87,10 @@ def call(ledger: Ledger, schema: list[str], name: str, request: Json) -> Json:
     return json_format.MessageToDict(eventually(f"{name} is answered", attempt)[0])
 
 
+def as_base64(hexadecimal: str) -> str:
+    return base64.b64encode(bytes.fromhex(hexadecimal)).decode()
+
+
 def freeze_calls(ledger: Ledger, file: Path) -> None:
     """Records the schema of a running release, and its answers to calls that change nothing."""
     schema, calls = served_schema(ledger), []
@@ -108,9 +112,10 @@ def freeze_calls(ledger: Ledger, file: Path) -> None:
             page = ask("GetStatement", account=account, limit=10, **{"from": page["next"]})
 
     batch = json.loads((ledger.folder / "record.json").read_text())["batch"]["request"]
-    signed = {
-        it: base64.b64encode(bytes.fromhex(batch[it])).decode() for it in ("signer", "signature")
-    }
-    orders = [{order.pop("kind"): order} for order in batch["orders"]]
+    signed = {it: as_base64(batch[it]) for it in ("signer", "signature")}
+    orders = [
+        {order.pop("kind"): order | {"reference": as_base64(order["reference"])}}
+        for order in batch["orders"]
+    ]
     ask("Pay", orders=signed | {"orders": orders}, wait_for="STAGE_CREDITED", timeout_ms=60_000)
     file.write_bytes(lzma.compress(json.dumps({"schema": schema, "calls": calls}).encode()))

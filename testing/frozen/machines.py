@@ -19,7 +19,7 @@ class Machines:
 
     def __init__(self, ledger: Ledger, stack: ExitStack) -> None:
         self.ledger, self.stack, self.home = ledger, stack, ledger.folder / "ledger"
-        self.nodes = sorted(it.name for it in (self.home / "data").iterdir())
+        self.nodes = self._live_machines()
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         # Another ledger may have its ports, so it gets a loopback address of its own.
         host = ".".join(map(str, [127, *random.sample(range(1, 255), 3)]))
@@ -70,6 +70,14 @@ class Machines:
 
     def wait(self) -> None:
         self.ledger.kedge(f"wait --timeout {TIMEOUT_S}")
+
+    def _live_machines(self) -> list[str]:
+        """Those that have data, but for any whose seat a spare has taken."""
+        names = {it.name for it in (self.home / "data").iterdir()}
+        files = self.home.glob("nodes/spare-*/node.toml")
+        spares = [tomllib.loads(it.read_text())["listen"]["clients"] for it in files]
+        healed = {seat for seat, at in self.ledger.cluster()["nodes"].items() if at in spares}
+        return sorted(names - healed)
 
     def _list_addresses(self) -> None:
         """Gives every node the operator's addresses, which overrule those in the roster."""

@@ -51,6 +51,7 @@ def freeze(story: Callable[[Ledger, Record], None], ledger: Ledger, python: Path
     # These name the paths and processes of this run, and `kedge dev` writes them at each start.
     (ledger.folder / "ledger/nodes.json").unlink()
     (ledger.folder / "ledger/teller.json").unlink(missing_ok=True)
+    (ledger.folder / "ledger/healer.json").unlink(missing_ok=True)
     shutil.rmtree(ledger.folder / "ledger/logs")
     shutil.rmtree(ledger.folder / "ledger/pids")
 

@@ -1,5 +1,6 @@
 """What the released build does to each ledger before it is frozen."""
 
+import json
 import os
 import shutil
 import signal
@@ -10,7 +11,8 @@ from contextlib import contextmanager
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .ledger import Json, Ledger, eventually
+from .entries import change_holds, make_entries, pay_a_long_batch, record_sub_accounts
+from .ledger import TIMEOUT_S, Json, Ledger, eventually
 from .questions import audit, history, settle
 from .record import Record
 from .used import (
@@ -36,6 +38,10 @@ SLOW_PROOF_MS = 4000
 CUSTOMER, EMPLOYER, SAVER, SPARSE, LAST = 100, 101, 102, 7_000_000_004, 2**40 - 1
 # Nobody opens these. The last is in the same bucket as account 6.
 ABSENT_EVEN, ABSENT_ODD, ABSENT_BESIDE_6 = 900, 901, 6 + 4096
+# A spare has this seat.
+HEALED = "shard-0-4"
+# A node refuses a transfer that has neither a reference nor a salt.
+REFERENCE = b"of the custodian"
 
 PAYOUTS = f"""payer,payee,amount,reference
 {EMPLOYER},1,1250,2027-01/e17
@@ -133,17 +139,23 @@ def killed(ledger: Ledger, record: Record) -> None:
 def used(ledger: Ledger, record: Record) -> None:
     """Has been used through a teller. Then shard 0 was lost, and rebuilt from the object store.
 
-    It stops during an outage of the store, with an exchange cut short.
+    A spare has since taken one of its seats. It stops during an outage of the store, with an
+    exchange cut short.
     """
     store, away = ledger.folder / "ledger/objects", ledger.folder / "unmounted"
-    with ledger.running(f"{SMALL} {SMALL_FILES} --custodial {LASTING_KEYS}"):
+    with ledger.running(f"{SMALL} {SMALL_FILES} --custodial --spares 1 {LASTING_KEYS}"):
         everyday_use(ledger, record)
         use_the_teller(ledger, record)
+        make_entries(record)
+        change_holds(record)
+        pay_a_long_batch(record, "stored")
         pay_on_each_shard(record, "before-the-rebuild")
         record.save_cursors()
         await_the_store(ledger)
         rebuild_a_shard(ledger)
-    with ledger.running():
+    with ledger.running("--set heal.after_ms=3000"):
+        heal_a_seat(ledger)
+    with ledger.running("--set heal.after_ms=300000"):
         pay_on_each_shard(record, "after-the-rebuild")
         record.send("POST transfers", terms("17", "18", 23), "before-the-move")
         ledger.ask("move 17 --to 0")
@@ -155,7 +167,9 @@ def used(ledger: Ledger, record: Record) -> None:
         await_the_store(ledger)
         store.rename(away)
         pay_on_each_shard(record, "during-the-outage")
+        pay_a_long_batch(record, "logged")
         record_the_teller(ledger, record)
+        record_sub_accounts(record)
         with slow_proofs(ledger):
             cut_an_exchange_short(ledger, record, dealer)
         record.ledger_at_rest()
@@ -196,9 +210,9 @@ def everyday_use(ledger: Ledger, record: Record) -> None:
     record.shop_order(["order-1", CUSTOMER, 1, 1999])
 
     for number, scope in enumerate(["read", "pay", "operate"], start=11):
-        record.token(scope, f"{scope} --id {number}")
-    record.token("revoked", "pay --id 14")
-    record.token("with_key", "operate --id 15 --with-key")
+        record.token(scope, f"{scope} --id {number} --expires-in never")
+    record.token("revoked", "pay --id 14 --expires-in never")
+    record.token("with_key", "operate --id 15 --with-key --expires-in 36500d")
     ledger.ask("revoke 14")
 
 
@@ -208,10 +222,11 @@ def sign(ledger: Ledger, transfers: list[tuple[int, int, int, int]]) -> Json:
     key = Ed25519PrivateKey.from_private_bytes(secret)
     signed = b"\x0ckedge/orders" + bytes.fromhex(ledger.http("/v1/ledger")["ledger_id"])
     signed += struct.pack("<BI", 1, len(transfers))
-    signed += b"".join(struct.pack("<B4Q16x", 0, *transfer) for transfer in transfers)
+    signed += b"".join(struct.pack("<B4Q16s", 0, *transfer, REFERENCE) for transfer in transfers)
+    pay = {"kind": "pay", "reference": REFERENCE.hex()}
     return {
         "orders": [
-            {"kind": "pay", "payer": payer, "nonce": nonce, "payee": payee, "amount": str(amount)}
+            pay | {"payer": payer, "nonce": nonce, "payee": payee, "amount": str(amount)}
             for payer, nonce, payee, amount in transfers
         ],
         "signer": key.public_key().public_bytes_raw().hex(),
@@ -283,6 +298,15 @@ def rebuild_a_shard(ledger: Ledger) -> None:
     for member in members:
         disk = ledger.folder / "ledger/nodes" / member / "data"
         disk.rename(ledger.folder / "ledger/data" / member)
+
+
+def heal_a_seat(ledger: Ledger) -> None:
+    def seats() -> list[str | None]:
+        return [it["seat"] for it in json.loads(ledger.kedge("status --json", {0, 1}))["spares"]]
+
+    ledger.kill(HEALED)
+    eventually("a spare has the seat", lambda: HEALED in seats())
+    ledger.kedge(f"wait {HEALED} --timeout {TIMEOUT_S}")
 
 
 def add_a_verifier(ledger: Ledger) -> None:

@@ -118,7 +118,7 @@ def test_the_check_and_a_migration_fail_on_a_data_folder_that_is_not_there(thaw)
     assert not (ledger.folder / "ledger/data/main-0").exists()
 
 
-@pytest.mark.parametrize("release", ["9ce1192c", "249b0461", "1858dafc"])
+@pytest.mark.parametrize("release", ["9ce1192c", "249b0461", "1858dafc", "4a168be5"])
 def test_every_setting_of_the_release_still_loads(thaw, release):
     ledger = thaw("9ce1192c/whole")
     file = ledger.folder / "ledger/nodes/shard-0-0/node.toml"

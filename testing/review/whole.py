@@ -26,7 +26,7 @@ WIDE = "store_fails region_dies region_is_cut_off regions_flap two_regions_part 
 GROUPS = {
     "time": {
         "episodes": f".wide.soak --laps 1 --minutes 8 {TIMED_EPISODES}",
-        "switch": ".keyed.rolling {last_release} {kedge} --old-tellers",
+        "switch": ".keyed.rolling {last_release} {kedge}",
         "dear-proofs": ".promises dear_proofs --no-falsify",
         "roll": ".keyed.rolling {last_release} {kedge} --same-level --seconds 80",
         "overloads": ".trials overload surges",
@@ -114,7 +114,7 @@ def main() -> int:
     add("--dir", type=path, required=True, help="for the logs, and the records of what fails")
     add("--kedge", type=path, default="target/release/kedge", help="the program under review")
     add("--first-release", type=path, help="for `upgrade`: a build of 9ce1192c")
-    add("--last-release", type=path, help="for `roll` and `switch`: a build of 1858dafc")
+    add("--last-release", type=path, help="for `roll` and `switch`: a build of 4a168be5")
     add("--jobs", type=int, default=2, help="how many run at once; each needs 3 to 6 cores")
     flags = parser.parse_args()
     names = [name for it in flags.checks for name in GROUPS.get(it, [it])]

@@ -48,7 +48,8 @@ pub enum Kind {
     /// From the teller: how many microseconds an answer may be [held](kedge_service::Holding), as a
     /// `UInt32Value`. At first it is none.
     Hold = 9,
-    /// From the member, before a reply: the [`Spans`] of its [`Timing`].
+    /// From the member, before a reply: the [`Spans`] of its [`Timing`]. This and the later kinds take
+    /// level 6.
     Timing = 10,
     /// From the teller: a question for whose answer no other is held.
     LazyQuestion = 11,

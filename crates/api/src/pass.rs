@@ -92,7 +92,7 @@ impl Token {
     /// Whether every node that takes this token takes its passes too. That goes by nothing that a node
     /// says, so none can ask for the token by posing as one of an earlier release.
     pub fn has_passes(&self, genesis: &Genesis) -> bool {
-        self.expires_s.is_some() || genesis.level() >= Level::VERSIONED
+        self.is_for_passes || genesis.level() >= Level::EXPLICIT
     }
 }
 

@@ -18,8 +18,6 @@ use kedge_ledger::{Format, Genesis, LedgerId, Level, SecretKey, Signature, Versi
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 const PREFIX: &str = "kedge_";
-/// The expiry of a token of version 2 that has none.
-const NEVER: u64 = u64::MAX;
 
 /// What a token allows. A scope is greater than those that it includes.
 #[derive(
@@ -85,6 +83,9 @@ pub struct Token {
     pub(crate) signature: Signature,
     /// A token of version 1 has none, and lasts until it is revoked.
     pub(crate) expires_s: Option<u64>,
+    /// Whether it was issued [after the switch](Self::at_level) that gave its ledger passes. That is
+    /// version 3.
+    pub(crate) is_for_passes: bool,
 }
 
 /// Why a token opens nothing.
@@ -130,22 +131,28 @@ pub enum TokenError {
 impl Token {
     /// Issues a token for one ledger, which lasts until it is revoked.
     pub fn issue(ledger: LedgerId, operator: &SecretKey, grant: Grant) -> Self {
-        Self { grant, signature: operator.sign(ledger, &grant), expires_s: None }
-    }
-
-    /// The same, for a ledger that has reached `level`. One that was upgraded to level 5 gets version 2,
-    /// which tells the token's holder that it [has passes](Self::has_passes).
-    pub fn lasting(genesis: &Genesis, level: Level, operator: &SecretKey, grant: Grant) -> Self {
-        if genesis.level() < Level::VERSIONED && level >= Level::VERSIONED {
-            return Self::expiring(genesis.id(), operator, grant, NEVER);
+        Self {
+            grant,
+            signature: operator.sign(ledger, &grant),
+            expires_s: None,
+            is_for_passes: false,
         }
-        Self::issue(genesis.id(), operator, grant)
     }
 
     /// Issues one that is refused from `expires_s` seconds after 1970 on.
     pub fn expiring(ledger: LedgerId, operator: &SecretKey, grant: Grant, expires_s: u64) -> Self {
         let signature = operator.sign(ledger, &ExpiringGrant { grant, expires_s });
-        Self { grant, signature, expires_s: Some(expires_s) }
+        Self { grant, signature, expires_s: Some(expires_s), is_for_passes: false }
+    }
+
+    /// The same token, for a ledger that has reached `level`. If the genesis does not show that it
+    /// [has passes](Self::has_passes), the token tells its holder.
+    #[must_use]
+    pub fn at_level(self, genesis: &Genesis, level: Level) -> Self {
+        Self {
+            is_for_passes: genesis.level() < Level::EXPLICIT && level >= Level::EXPLICIT,
+            ..self
+        }
     }
 
     /// When it claims to expire, which only [`check`](Self::check) shows to be true.
@@ -160,7 +167,7 @@ impl Token {
 
     /// What the token allows until its [expiry](Self::expiry), if this ledger's operator issued it.
     pub fn check(&self, genesis: &Genesis) -> Result<Grant, TokenError> {
-        let (&Self { grant, signature, expires_s }, operator) = (self, genesis.operator);
+        let (&Self { grant, signature, expires_s, .. }, operator) = (self, genesis.operator);
         let is_issued = match expires_s {
             None => operator.signed(genesis.id(), &grant, signature),
             Some(expires_s) => {
@@ -177,7 +184,7 @@ pub struct Expiry(Option<Duration>);
 
 impl Expiry {
     pub(crate) fn at(expires_s: Option<u64>) -> Self {
-        Self(expires_s.filter(|&it| it != NEVER).map(Duration::from_secs))
+        Self(expires_s.map(Duration::from_secs))
     }
 
     /// How long it has by this machine's clock, unless that is for ever.
@@ -194,25 +201,41 @@ impl Expiry {
 impl BorshSerialize for Token {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.grant, self.signature).serialize(writer)?;
-        self.expires_s.map_or(Ok(()), |it| it.serialize(writer))
+        match self.is_for_passes {
+            true => self.expires_s.serialize(writer),
+            false => self.expires_s.map_or(Ok(()), |it| it.serialize(writer)),
+        }
     }
 }
 
 impl BorshDeserialize for Token {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (grant, signature, expires_s) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { grant, signature, expires_s: Some(expires_s) })
+        Ok(Self { grant, signature, expires_s, is_for_passes: true })
     }
 }
 
 impl Versions for Token {
     fn own_version(&self) -> u8 {
-        if self.expires_s.is_some() { Self::VERSION } else { 1 }
+        match self {
+            Self { is_for_passes: true, .. } => Self::VERSION,
+            Self { expires_s: Some(_), .. } => 2,
+            Self { expires_s: None, .. } => 1,
+        }
     }
 
     fn read_earlier(version: u8, fields: &[u8]) -> Option<io::Result<Self>> {
-        let lasting = |(grant, signature)| Self { grant, signature, expires_s: None };
-        (version == 1).then(|| borsh::from_slice(fields).map(lasting))
+        let token = |(grant, signature), expires_s| Self {
+            grant,
+            signature,
+            expires_s,
+            is_for_passes: false,
+        };
+        match version {
+            1 => Some(borsh::from_slice(fields).map(|it| token(it, None))),
+            2 => Some(borsh::from_slice(fields).map(|(it, expires_s)| token(it, Some(expires_s)))),
+            _ => None,
+        }
     }
 }
 
@@ -231,4 +254,4 @@ impl FromStr for Token {
     }
 }
 
-formats!(Grant = "grant", ExpiringGrant = "expiring-grant", Token = "token" versions 2);
+formats!(Grant = "grant", ExpiringGrant = "expiring-grant", Token = "token" versions 3);

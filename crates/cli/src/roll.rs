@@ -26,7 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(clap::Args)]
 #[command(after_help = "For example, once the new build is installed on every machine:
 
-    kedge roll --build 0.3.0 -- ssh {host} sudo systemctl restart kedge@{node}
+    kedge roll --build 0.4.0 -- ssh {host} sudo systemctl restart kedge@{node}
 
 It restarts one node, and then several at a time, but never two of one committee. A node is \
 restarted only while its colleagues are healthy and it is safe to stop. The first failure ends the \
@@ -92,7 +92,7 @@ fn pending(args: &Args, statuses: &Statuses) -> Result<Vec<NodeId>> {
     Ok(pending)
 }
 
-/// Whether `name` is all of a version such as `0.3.0 (1a2b3c4d)`, or either of its parts.
+/// Whether `name` is all of a version such as `0.4.0 (1a2b3c4d)`, or either of its parts.
 fn is_named(version: &str, name: &str) -> bool {
     let mut parts = version.split([' ', '(', ')']).filter(|part| !part.is_empty());
     version == name || parts.any(|part| part == name)

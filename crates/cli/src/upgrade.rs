@@ -49,7 +49,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         })?;
         let names = Vec::from_iter(unaware.iter().map(NodeId::to_string)).join(", ");
         ensure!(unaware.is_empty(), "{names} did not confirm it; run this again to check");
-        if !is_switched(&roster) {
+        if roster.policy().is_none() {
             policy::await_store(client, &args.without, connection.timeout).await?;
         }
         Ok(())
@@ -83,7 +83,8 @@ async fn switch(
 ) -> Result<Arc<RosterEvidence>> {
     let mut evidence = client.roster().await?;
     let is_below = evidence.roster.level() < Level::highest();
-    if is_below {
+    // A ledger that has had level 5 has waited already.
+    if evidence.roster.level() < Level::VERSIONED {
         backlog::await_stored(client, timeout).await.context("nothing was switched")?;
     }
     let mut clauses = Vec::from_iter(is_below.then_some(Clause::Level(Level::highest())));

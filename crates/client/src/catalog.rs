@@ -39,7 +39,7 @@ impl Client {
         self.access.read_at_home(bucket, Request::Catalog(Catalog::Officers(bucket)), accept).await
     }
 
-    /// Up to `limit` of an account's sub-accounts, by label. It takes [level 5](kedge_ledger::Level::VERSIONED).
+    /// Up to `limit` of an account's sub-accounts, by label. It takes [level 6](kedge_ledger::Level::EXPLICIT).
     #[boxed]
     pub async fn children(
         &self,

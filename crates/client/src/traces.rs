@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kedge_ledger::ShardId;
+use kedge_ledger::{Level, ShardId};
 use kedge_service::{MAX_PROBES, Probe, Probes, Reply, Request, Trace, Traces};
 use tokio::time::timeout;
 
@@ -15,6 +15,9 @@ impl Client {
     /// What one member of `shard` finds at hand. If that is nothing, put the ordinary question.
     #[boxed]
     pub async fn trace(&self, shard: ShardId, probe: Probe) -> Option<Trace> {
+        if self.known_roster().level() < Level::EXPLICIT {
+            return None;
+        }
         let new = || Arc::new(Queue::new(MAX_PROBES, Duration::ZERO));
         let queue = self.probe_queues.lock().entry(shard).or_insert_with(new).clone();
         let ask = |probes: Vec<_>| {

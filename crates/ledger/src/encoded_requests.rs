@@ -19,17 +19,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::{plain::PlainPayment, tape::Tape};
 use crate::{
-    Format, Hash, KeyedRequest, LedgerId, Level, MAX_BATCH, MAX_REQUESTS_BYTES, OrderId, PublicKey,
-    Remarks, Requests, Seen, Signature, Signed, Step, Tag, encoded_length,
-    keys::write_hashed_message,
+    Format, KeyedRequest, LedgerId, Level, MAX_BATCH, MAX_REQUESTS_BYTES, OrderId, PublicKey,
+    Remarks, Requests, SecretKey, Seen, Signature, Signed, Step, Tag, encoded_length,
 };
 
-/// A batch of so many requests is signed by its hash. Ed25519 hashes its message with SHA-512, twice to
+/// From level 6 on, a batch of so many requests is signed by its hash.
+/// Ed25519 hashes its message with SHA-512, twice to
 /// sign, and from about this length on BLAKE3 is several times as fast.
 const HASHED_REQUESTS: usize = 64;
 const SIGNED_HASH: Tag = Tag::new("kedge/signed-requests");
+/// This bit of the count of requests says that the signature covers a hash of the encoding.
+const IS_SIGNED_BY_HASH: u32 = 1 << 31;
 
-/// A [`Signed<Requests>`] in its encoding. Dereferencing it decodes the requests, which then stay.
+/// A [`Signed<Requests>`] in its encoding, or requests that are [signed by their hash](Self::sign).
+/// Dereferencing it decodes the requests, which then stay.
 #[derive(Clone)]
 pub struct EncodedRequests {
     /// Who is said to have signed them.
@@ -56,6 +59,7 @@ struct Outline {
     weight: usize,
     level: Level,
     has_full_digest: bool,
+    is_signed_by_hash: bool,
     /// Whether any step is no [`Step::Pay`].
     has_other_steps: bool,
     /// Whether any request would not come back from its encoding. One that was decoded does.
@@ -63,6 +67,15 @@ struct Outline {
 }
 
 impl EncodedRequests {
+    /// Signs `body` in the cheapest way that a ledger at `level` takes.
+    pub fn sign((ledger, level): (LedgerId, Level), body: Requests, key: &SecretKey) -> Self {
+        let is_signed_by_hash = level >= Level::EXPLICIT && body.requests.len() >= HASHED_REQUESTS;
+        let encoded = Arc::new(Body::of(&body, is_signed_by_hash));
+        let message = encoded.write_message(Vec::new(), ledger);
+        let (signer, signature) = (key.public(), key.sign_message(Requests::NAME, &message));
+        Self { signer, signature, encoded, decoded: Signed { body, signer, signature }.into() }
+    }
+
     /// The nonce that the batch takes.
     pub fn lane(&self) -> OrderId {
         self.encoded.lane
@@ -80,8 +93,11 @@ impl EncodedRequests {
 
     /// The lowest level at which every node can read it.
     pub fn level(&self) -> Level {
-        let Outline { level, has_full_digest, .. } = self.encoded.outline;
-        if has_full_digest { level.max(Level::VERSIONED) } else { level }
+        match self.encoded.outline {
+            Outline { level, is_signed_by_hash: true, .. } => level.max(Level::EXPLICIT),
+            Outline { level, has_full_digest: true, .. } => level.max(Level::VERSIONED),
+            Outline { level, .. } => level,
+        }
     }
 
     /// Every step that is no [`Step::Pay`]. A batch with none is not decoded for that.
@@ -110,15 +126,9 @@ impl EncodedRequests {
         })
     }
 
-    /// Appends what [`write_message`](crate::keys::write_message) would for the [`Requests`].
-    pub(crate) fn write_message(&self, mut bytes: Vec<u8>, ledger: LedgerId) -> Vec<u8> {
-        let Body { bytes: body, outline, .. } = &*self.encoded;
-        if is_signed_by_hash(outline.count, outline.has_full_digest) {
-            return write_hashed_message(bytes, ledger, SIGNED_HASH.hash(body));
-        }
-        let parts = [&ledger.0.0[..], &[Requests::VERSION], body];
-        parts.iter().for_each(|part| bytes.extend_from_slice(part));
-        bytes
+    /// Appends what its signature covers, after the format's name.
+    pub(crate) fn write_message(&self, bytes: Vec<u8>, ledger: LedgerId) -> Vec<u8> {
+        self.encoded.write_message(bytes, ledger)
     }
 
     /// Whether the list is within its bounds, and each digest is [true](KeyedRequest::has_true_digest).
@@ -146,6 +156,31 @@ impl EncodedRequests {
 }
 
 impl Body {
+    fn of(Requests { lane, seen, requests }: &Requests, is_signed_by_hash: bool) -> Self {
+        let mut outline = Outline { is_signed_by_hash, ..Outline::default() };
+        requests.iter().for_each(|request| outline.add(request));
+        let count = requests.len() as u32 | if is_signed_by_hash { IS_SIGNED_BY_HASH } else { 0 };
+        let first = encoded_length(&(lane, seen, count)) as usize;
+        let usual_bytes = requests.len().saturating_mul(PlainPayment::BYTES).saturating_add(first);
+        let mut bytes = Vec::with_capacity(usual_bytes);
+        let head = (lane, seen, count).serialize(&mut bytes);
+        head.and_then(|()| requests.iter().try_for_each(|it| it.serialize(&mut bytes)))
+            .expect("writing to memory cannot fail");
+        Self { bytes, lane: *lane, seen: *seen, first, outline }
+    }
+
+    /// Appends what [`write_message`](crate::keys::write_message) would for the [`Requests`]. If they are
+    /// signed by their hash, a zero and that hash take the place of the encoding, which never begins so.
+    fn write_message(&self, mut bytes: Vec<u8>, ledger: LedgerId) -> Vec<u8> {
+        let hash = self.outline.is_signed_by_hash.then(|| SIGNED_HASH.hash(&self.bytes));
+        let (version, rest) = match &hash {
+            Some(hash) => (0, &hash.0[..]),
+            None => (Requests::VERSION, &self.bytes[..]),
+        };
+        [&ledger.0.0[..], &[version], rest].iter().for_each(|part| bytes.extend_from_slice(part));
+        bytes
+    }
+
     fn list(&self) -> &[u8] {
         &self.bytes[self.first..]
     }
@@ -190,31 +225,10 @@ impl Outline {
     }
 }
 
-impl Requests {
-    /// The [hash that its signature covers](Format::signed_hash), if it is long.
-    pub(crate) fn hash_if_long(&self) -> Option<Hash> {
-        let has_full_digest = self.requests.iter().any(|it| it.digest.is_full());
-        is_signed_by_hash(self.requests.len(), has_full_digest)
-            .then(|| SIGNED_HASH.hash_encoding(self))
-    }
-}
-
-/// No node from before level 5 reads a full digest, so none meets such a signature.
-fn is_signed_by_hash(requests: usize, has_full_digest: bool) -> bool {
-    requests >= HASHED_REQUESTS && has_full_digest
-}
-
 impl From<Signed<Requests>> for EncodedRequests {
     fn from(signed: Signed<Requests>) -> Self {
-        let Signed { body: Requests { lane, seen, ref requests }, signer, signature } = signed;
-        let mut outline = Outline::default();
-        requests.iter().for_each(|request| outline.add(request));
-        let first = encoded_length(&(lane, seen, 0u32)) as usize;
-        let usual_bytes = requests.len().saturating_mul(PlainPayment::BYTES).saturating_add(first);
-        let mut bytes = Vec::with_capacity(usual_bytes);
-        signed.body.serialize(&mut bytes).expect("writing to memory cannot fail");
-        let encoded = Arc::new(Body { bytes, lane, seen, first, outline });
-        Self { signer, signature, encoded, decoded: signed.into() }
+        let encoded = Arc::new(Body::of(&signed.body, false));
+        Self { signer: signed.signer, signature: signed.signature, encoded, decoded: signed.into() }
     }
 }
 
@@ -238,16 +252,19 @@ impl BorshSerialize for EncodedRequests {
     }
 }
 
-/// It accepts exactly what [`Signed<Requests>`] does.
+/// It accepts exactly what [`Signed<Requests>`] does, and the same with [`IS_SIGNED_BY_HASH`].
 impl BorshDeserialize for EncodedRequests {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut tape = Tape::new(reader);
         let (lane, seen, count) = <(OrderId, Seen, u32)>::deserialize_reader(&mut tape)?;
+        let (is_signed_by_hash, count) =
+            (count & IS_SIGNED_BY_HASH != 0, count & !IS_SIGNED_BY_HASH);
         if count as usize > MAX_BATCH {
             let message = format!("a list of {count} items, where at most {MAX_BATCH} are allowed");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        let (first, mut outline) = (tape.position(), Outline::default());
+        let (first, mut outline) =
+            (tape.position(), Outline { is_signed_by_hash, ..Outline::default() });
         for left in (1..=count as usize).rev() {
             let mut ahead = tape.look_ahead(PlainPayment::BYTES, left)?;
             if PlainPayment::take(&mut ahead).is_some() {

@@ -53,11 +53,6 @@ pub trait Format: BorshSerialize + BorshDeserialize {
         None
     }
 
-    /// The hash that a signature covers in place of the encoding, if this value is signed so.
-    fn signed_hash(&self) -> Option<Hash> {
-        None
-    }
-
     /// The encoding.
     fn encode(&self) -> Vec<u8> {
         write(Vec::new(), self)
@@ -157,19 +152,13 @@ pub trait Versions: Sized {
 }
 
 /// Gives types their [`Format`] names: `formats!(Header = "header", Proof = "proof" version 2)`.
-/// One that implements [`Versions`] is written `Charter = "genesis" versions 2`. One with a
-/// [signed hash](Format::signed_hash) names the method that gives it, after the word `signed_hash`.
+/// One that implements [`Versions`] is written `Charter = "genesis" versions 2`.
 #[macro_export]
 macro_rules! formats {
-    ($($type:ty = $name:literal $(version $version:literal)? $(versions $newest:literal)? $(signed_hash $hash:ident)?),+ $(,)?) => {
+    ($($type:ty = $name:literal $(version $version:literal)? $(versions $newest:literal)?),+ $(,)?) => {
         $(impl $crate::Format for $type {
             const NAME: &'static str = concat!("kedge/", $name);
             $(const VERSION: u8 = $version;)?
-            $(
-                fn signed_hash(&self) -> Option<$crate::Hash> {
-                    self.$hash()
-                }
-            )?
             $(
                 const VERSION: u8 = $newest;
 

@@ -238,9 +238,10 @@ impl Genesis {
         let lent = loans().fold(0, |sum: u128, it| sum.saturating_add(it.lent));
         let most_lent =
             u128::from(Debts::ceiling(charter.supply)).saturating_mul(MAX_SHARDS as u128);
+        let can_lend = charter.founding.is_some_and(|it| it.level >= Level::EXPLICIT);
         if balances != lent.saturating_add(charter.supply.into())
             || lent > most_lent
-            || loans().any(|it| it.repaid > 0 || charter.founding.is_none())
+            || loans().any(|it| it.repaid > 0 || !can_lend)
         {
             return Err(CharterError::Supply);
         }

@@ -7,7 +7,7 @@ use commonware_codec::{Copying, DecodeExt, FixedSize};
 use commonware_cryptography_curve25519::signing::SigningKey;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use derive_more::{Debug, Display};
-use kedge_merkle::{Hash, Tag};
+use kedge_merkle::Tag;
 
 use crate::{AccountId, Format, LedgerId, SignatureBatch, format};
 
@@ -117,14 +117,17 @@ impl SecretKey {
 
     /// Signs `value`, for one ledger only.
     pub fn sign<T: Format>(&self, ledger: LedgerId, value: &T) -> Signature {
-        let message = write_message(Vec::new(), ledger, value);
-        Signature(to_bytes(&self.0.sign(T::NAME.as_bytes(), &message)))
+        self.sign_message(T::NAME, &write_message(Vec::new(), ledger, value))
+    }
+
+    /// Signs what follows the format's `name` in the [`signing_bytes`].
+    pub(crate) fn sign_message(&self, name: &str, message: &[u8]) -> Signature {
+        Signature(to_bytes(&self.0.sign(name.as_bytes(), message)))
     }
 }
 
 /// What a signature covers: the length of the format's name in one byte, that name, the ledger's
-/// id, and the encoding. For a value with a [signed hash](Format::signed_hash), a zero and that hash take
-/// the place of the encoding, which never begins with a zero.
+/// id, and the encoding.
 pub fn signing_bytes<T: Format>(ledger: LedgerId, value: &T) -> Vec<u8> {
     write_message(write_name(Vec::new(), T::NAME), ledger, value)
 }
@@ -138,19 +141,10 @@ pub(crate) fn write_name(mut bytes: Vec<u8>, name: &str) -> Vec<u8> {
 
 /// Appends the rest of the [`signing_bytes`].
 pub(crate) fn write_message(mut bytes: Vec<u8>, ledger: LedgerId, value: &impl Format) -> Vec<u8> {
-    if let Some(hash) = value.signed_hash() {
-        return write_hashed_message(bytes, ledger, hash);
-    }
     let length = format::encoded_length(&(ledger, value.version(), value));
     bytes.reserve(length as usize);
     bytes.extend_from_slice(&ledger.0.0);
     format::write(bytes, value)
-}
-
-/// The same for a value with this signed hash.
-pub(crate) fn write_hashed_message(mut bytes: Vec<u8>, ledger: LedgerId, hash: Hash) -> Vec<u8> {
-    [&ledger.0.0[..], &[0], &hash.0].iter().for_each(|part| bytes.extend_from_slice(part));
-    bytes
 }
 
 /// A key or a signature as the signing library's type, which takes any bytes of the right length.

@@ -41,6 +41,7 @@ impl Level {
     /// The roster has the ledger's [`Policy`](crate::Policy), and formats have later versions.
     pub const VERSIONED: Self = Self(5);
     /// The ledger keeps debts, entries travel between shards, and records say what each leg did.
+    /// Archives have annexes, proofs are preloaded, and clients have passes, probes and lazy questions.
     pub const EXPLICIT: Self = Self(6);
 
     /// The highest level that this build has.

@@ -125,7 +125,7 @@ async fn drain(client: &Client, height: MainHeight) -> Result<MainHeight, Error>
     let mut sent = books_at(client, &cut_with_all_acknowledged(client).await?).await?;
     let mut hops = 0;
     // An exchange may first travel to its dealer.
-    let journeys = if roster.level() >= Level::VERSIONED { 2 } else { 1 };
+    let journeys = if roster.level() >= Level::EXPLICIT { 2 } else { 1 };
     while hops < journeys * (most_forwardings(&sent) + 1) {
         let now = books_at(client, &client.cut(None).await?).await?;
         if have_arrived(&sent, &now) {

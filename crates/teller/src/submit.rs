@@ -147,10 +147,10 @@ impl Teller {
         let requests = Requests { lane: lane.next, seen, requests };
         // A busy route's next batch waits for this one's lane.
         let is_lazy = !is_awaited && route.own.is_none() && outbox.queue.is_empty();
-        let (ledger, view) = (self.genesis.id(), self.shard(route.shard));
+        let (ledger, level, view) = (self.genesis.id(), self.level, self.shard(route.shard));
         view.ticks.has_batch = true;
         let (seat, is_relayed) = (view.leader.seat, view.leader.is_relay());
-        let batch = Box::new(Unsigned { ledger, requests, key, is_relayed, is_lazy });
+        let batch = Box::new(Unsigned { ledger, level, requests, key, is_relayed, is_lazy });
         let purpose = Purpose::Submission(Submission { route, lane, items });
         self.ask(route.shard, seat, Question::Submit(batch), purpose);
         true

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_ledger::{
-    BucketId, BucketMap, Genesis, Height, Input, LedgerId, Level, NodeId, Requests, ScopedKey,
-    Seat, SecretKey, ShardId, Signed, Timestamp,
+    BucketId, BucketMap, EncodedRequests, Genesis, Height, Input, LedgerId, Level, NodeId,
+    Requests, ScopedKey, Seat, SecretKey, ShardId, Timestamp,
 };
 use kedge_service::{Counters, Naming, Refusal, Reply, Request, Timing};
 use rand::SeedableRng;
@@ -78,6 +78,7 @@ pub enum Question {
 #[derive(Debug)]
 pub struct Unsigned {
     pub(crate) ledger: LedgerId,
+    pub(crate) level: Level,
     pub(crate) requests: Requests,
     pub(crate) key: SecretKey,
     /// Whether the node is to pass it on to its leader, which this teller cannot reach.
@@ -90,7 +91,8 @@ pub struct Unsigned {
 impl Unsigned {
     /// The input to submit.
     pub fn sign(self) -> Input {
-        Signed::new(self.ledger, self.requests, &self.key).into()
+        let signed = EncodedRequests::sign((self.ledger, self.level), self.requests, &self.key);
+        Input::Requests(signed.into())
     }
 }
 

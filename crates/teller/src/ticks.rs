@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
 
-use kedge_ledger::{NodeId, SEATS, ShardId};
+use kedge_ledger::{Level, NodeId, SEATS, ShardId};
 use kedge_service::{Cadence, MAX_HOLD};
 
 use crate::{Event, Question, QuestionId, Teller, Time};
@@ -89,6 +89,10 @@ impl Teller {
     /// How long `node` may [hold](kedge_service::Holding) an answer. It spans a tick and a round of reads.
     pub fn hold(&self, node: NodeId) -> Duration {
         let NodeId::Shard(shard, _) = node else { return Duration::ZERO };
+        // With no lazy questions, a watch holds up the rest of its frame.
+        if self.level < Level::EXPLICIT {
+            return self.own_gap();
+        }
         let gap = self.cadence(shard).frame_gap;
         if gap > Cadence::QUICKEST.frame_gap { MAX_HOLD.min(2 * gap) } else { Duration::ZERO }
     }

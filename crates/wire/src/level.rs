@@ -13,14 +13,13 @@ impl Message {
                 ToShard::FullPulse(_)
                 | ToShard::ProveStreamed(..)
                 | ToShard::StreamedSegment { .. }
-                | ToShard::Preloading(_)
                 | ToShard::Moving(Moving::WantTime(_) | Moving::Time(..))
                 | ToShard::Detour(Detour {
                     errand: Errand::Moving(Moving::WantTime(_) | Moving::Time(..)),
                     ..
                 }),
-            )
-            | Self::Preload(_) => Level::VERSIONED,
+            ) => Level::VERSIONED,
+            Self::Shard(ToShard::Preloading(_)) | Self::Preload(_) => Level::EXPLICIT,
             Self::Deposit(deposit) => deposit.level(),
             Self::Committee(message) => message.level(),
             Self::CatchUp(_)

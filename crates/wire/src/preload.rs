@@ -1,7 +1,7 @@
 //! Messages by which a segment's bytes travel while its proof is still being burnt for.
 //!
 //! Nobody uses preloaded bytes until their sender says that the burn has ended. That word is short, and
-//! stands for the message that would otherwise carry them. All of these take level 5.
+//! stands for the message that would otherwise carry them. All of these take level 6.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

@@ -20,6 +20,11 @@ fn every_encoding_of_1858dafc_keeps_its_bytes() {
     assert_eq!(check_corpus("1858dafc", &[]), 5428);
 }
 
+#[test]
+fn every_encoding_of_4a168be5_keeps_its_bytes() {
+    assert_eq!(check_corpus("4a168be5", &[]), 5835);
+}
+
 /// Gives the number of files. It passes over the formats that a later build has `replaced`, named as
 /// in the corpus's files.
 ///

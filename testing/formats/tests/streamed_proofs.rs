@@ -50,6 +50,6 @@ fn the_messages_of_preloading_keep_their_bytes_and_wait_for_their_level() {
     let to_verifier = to_verifier.map(|it| (Message::from(it.0), format!("0b{}", it.1)));
     for (message, bytes) in to_member.into_iter().chain(to_verifier) {
         assert_eq!(hex::encode(borsh::to_vec(&message).unwrap()), bytes);
-        assert_eq!(message.level(), Level::VERSIONED);
+        assert_eq!(message.level(), Level::EXPLICIT);
     }
 }

@@ -103,7 +103,8 @@ plain_data! {
         pub ran_at: Option<u64>,
         /// Whether each of its keys begins as its signer's public key does.
         pub has_signers_keys: bool,
-        pub has_full_digest: bool,
+        /// Whether its signer says that its steps in other buckets are meant.
+        pub may_travel: bool,
         /// Whether its signer says that its payees take their legs.
         pub assumes_payees: bool,
     }

@@ -136,7 +136,10 @@ pub fn request(
         deadline: it.deadline.map(|time| time.0),
         steps: it.steps.iter().copied().map(step).collect(),
         key: key(it.id).1,
-        has_full_digest: it.digest.is_full(),
+        may_travel: matches!(
+            it.remarks.assumes,
+            ledger::Assumption::Travel | ledger::Assumption::Payees
+        ),
         assumes_payees: it.remarks.assumes == ledger::Assumption::Payees,
         ran_at: None,
         has_signers_keys: it.keys().all(|id| id.key.0[..8] == signer.0[..8]),

@@ -3,8 +3,7 @@
 NEW must have a higher level than OLD. The nodes and two tellers go forward, back and forward again.
 Then the level is switched through crashes, with one old node in each committee, and a main member
 and a shard's member get new keys. It fails unless every payment is credited exactly once, and every
-step's credit p99 is within the limit. With --same-level, it stops before the switch. With
---old-tellers, the tellers keep the old build until after the switch.
+step's credit p99 is within the limit. With --same-level, it stops before the switch.
 """
 
 import argparse
@@ -45,9 +44,9 @@ def require(holds: object, complaint: object) -> None:
 class Fleet(DevLedger):
     """Does for the nodes and the tellers what systemd would."""
 
-    def __init__(self, old: Path, new: Path, folder: Path, keeps_old_tellers: bool = False) -> None:
+    def __init__(self, old: Path, new: Path, folder: Path) -> None:
         DevLedger.__init__(self, old, folder)
-        self.old, self.new, self.keeps_old_tellers = old, new, keeps_old_tellers
+        self.old, self.new = old, new
         self.tellers: list[Path] = []
 
     def open_with_tellers(self) -> None:
@@ -95,8 +94,7 @@ class Fleet(DevLedger):
                 if line.startswith(RESTART):
                     self.restart(line.removeprefix(RESTART).strip(), build)
         require(roll.returncode == 0, "".join(said))
-        if build == self.new and not self.keeps_old_tellers:
-            self.restart_tellers(build)
+        self.restart_tellers(build)
 
     def restart_tellers(self, build: Path) -> None:
         for teller in ("teller-0", "teller-1"):
@@ -116,9 +114,6 @@ class Fleet(DevLedger):
         self.roll(self.new)
 
     def back(self) -> None:
-        """A teller needs nodes that are no older than itself, so the tellers go back first."""
-        if not self.keeps_old_tellers:
-            self.restart_tellers(self.old)
         self.roll(self.old)
 
     def forward_again(self) -> None:
@@ -162,9 +157,6 @@ class Fleet(DevLedger):
         self.start("shard-0-0")
         self.wait()
 
-    def new_tellers(self) -> None:
-        self.restart_tellers(self.new)
-
     def new_keys(self) -> None:
         for node in ("main-0", "shard-1-0"):
             self.stop(node)
@@ -207,7 +199,7 @@ def exercise(fleet: Fleet, flags: argparse.Namespace) -> tuple[list[Step], Any]:
     time.sleep(start - time.time())
     steps: list[Step] = []
     plan: list[Callable[[], None]] = [steady, fleet.forward, fleet.back, fleet.forward_again]
-    plan += [fleet.switch, fleet.late_nodes_return, fleet.new_tellers, fleet.new_keys]
+    plan += [fleet.switch, fleet.late_nodes_return, fleet.new_keys]
     for step in [steady, forward, fleet.back, forward] if flags.same_level else plan:
         require(load.poll() is None, "the load has ended")
         began = time.time() - start
@@ -254,7 +246,6 @@ def main() -> int:
     parser.add_argument("old", type=path, help="the earlier build of `kedge`")
     parser.add_argument("new", type=path, help="the later one")
     parser.add_argument("--same-level", action="store_true", help="only roll, with no switch")
-    parser.add_argument("--old-tellers", action="store_true", help="roll them after the switch")
     parser.add_argument("--rate", type=int, default=1000, help="payments a second")
     parser.add_argument("--seconds", type=int, default=150, help="the load must outlast the steps")
     parser.add_argument("--p99-ms", type=int, default=1500, help="the limit for each step")
@@ -263,7 +254,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory(prefix="kedge-rolling-") as scratch:
         flags.dir = flags.dir or Path(scratch)
         flags.dir.mkdir(exist_ok=True)
-        fleet = Fleet(flags.old, flags.new, flags.dir / "ledger", flags.old_tellers)
+        fleet = Fleet(flags.old, flags.new, flags.dir / "ledger")
         try:
             fleet.open_with_tellers()
             steps, report = exercise(fleet, flags)

@@ -55,7 +55,8 @@ pub(super) struct Run {
 
 impl Run {
     pub(super) fn new(mut plan: Plan, is_traced: bool) -> Self {
-        plan.setup.founding = plan.setup.founding.map(|_| Founding::new(plan.policy()));
+        plan.setup.founding =
+            plan.setup.founding.map(|it| Founding { policy: plan.policy(), ..it });
         let (other_dice, is_traced) =
             (from_environment("KEDGE_DICE"), is_traced || from_environment("KEDGE_TRACE") > 0);
         let mut dice = Dice::new(!plan.setup.seed ^ other_dice.rotate_right(16));

@@ -5,7 +5,7 @@ use std::{env, fs, path::Path, time::Duration};
 use anyhow::{Result, bail};
 use kedge_client::{Client, Cluster, ClusterFile, Grant, Scope, Token};
 use kedge_files::{PUBLIC, write_file};
-use kedge_ledger::{Amendment, Clause, Format};
+use kedge_ledger::{Amendment, Clause, Format, Level};
 use kedge_node::file;
 use serde_json::json;
 use tokio::time::sleep;
@@ -52,7 +52,8 @@ pub(super) async fn start(
     let keyless = ClusterFile {
         genesis: file::GENESIS.into(),
         authority: file::AUTHORITY.into(),
-        token: Token::issue(cluster.genesis.id(), operator, GRANT),
+        token: Token::issue(cluster.genesis.id(), operator, GRANT)
+            .at_level(&cluster.genesis, Level::highest()),
         token_key: None,
         operator_key: None,
         trial: None,

@@ -281,7 +281,7 @@ fn write_cluster(folder: &Path, cluster: &Cluster, level: Level) -> Result<()> {
     let kept = ClusterFile::load(&path).ok().map(|file| file.token);
     let token = match kept.filter(|token| token.check(genesis).is_ok()) {
         Some(token) => token,
-        None => Token::lasting(genesis, level, operator_key(cluster)?, grant),
+        None => Token::issue(genesis.id(), operator_key(cluster)?, grant).at_level(genesis, level),
     };
     let file = ClusterFile {
         genesis: "genesis.bin".into(),

@@ -13,7 +13,7 @@ use kedge_api::{
     link::{self, Kind, Received, Spans, WHOLE_LINK},
     proto,
 };
-use kedge_ledger::Input;
+use kedge_ledger::{Input, Level};
 use kedge_service::{Cadence, MAX_HOLD, Refusal, Reply, Request, Timing};
 pub use pipe::Pipe;
 use prost::Message;
@@ -191,6 +191,7 @@ impl Carrier {
         let submission = |input: Input, relay| {
             Ok(self.member.with_onward_pass(proto::Submission { relay, ..(&input).try_into()? }))
         };
+        let may_be_lazy = self.member.access.network.roster().level() >= Level::EXPLICIT;
         if mem::replace(&mut self.hold, frame.hold) != frame.hold {
             link::put(pipe.frame(), Kind::Hold, WHOLE_LINK, &(frame.hold.as_micros() as u32));
         }
@@ -199,14 +200,15 @@ impl Carrier {
             let written = match ask {
                 Ask::Read(request) => {
                     let question = proto::Question::try_from(&request).map_err(Error::from);
-                    let kind = if request.is_lazy() { Kind::LazyQuestion } else { Kind::Question };
+                    let is_lazy = may_be_lazy && request.is_lazy();
+                    let kind = if is_lazy { Kind::LazyQuestion } else { Kind::Question };
                     question.and_then(|it| put(pipe, kind, id, &it))
                 }
-                Ask::Submit(input) => {
-                    submission(input, false).and_then(|it| put(pipe, Kind::Submission, id, &it))
-                }
-                Ask::SubmitLazily(input) => {
+                Ask::SubmitLazily(input) if may_be_lazy => {
                     submission(input, false).and_then(|it| put(pipe, Kind::LazySubmission, id, &it))
+                }
+                Ask::Submit(input) | Ask::SubmitLazily(input) => {
+                    submission(input, false).and_then(|it| put(pipe, Kind::Submission, id, &it))
                 }
                 Ask::PassOn(input) => {
                     submission(input, true).and_then(|it| put(pipe, Kind::Submission, id, &it))

@@ -23,6 +23,7 @@ use kedge_api::{
     proto,
 };
 use kedge_client::Pipe;
+use kedge_ledger::Level;
 use kedge_service::{Cadence, Holding, Timing};
 use prost::Message;
 use tokio::{
@@ -134,6 +135,8 @@ struct Link<'a> {
     holding: Holding<Answered>,
     /// What the holding's times count from.
     began: Instant,
+    /// Whether the ledger's level lets a reply come with its [`Timing`].
+    is_timed: bool,
     /// The room of the answers that are in the pipe.
     unwritten: Vec<Held>,
     long_replies: VecDeque<LongReply>,
@@ -171,6 +174,7 @@ impl<'a> Link<'a> {
             open,
             holding,
             began: Instant::now(),
+            is_timed: false,
             unwritten,
             long_replies,
             debt,
@@ -291,6 +295,7 @@ impl<'a> Link<'a> {
 
     fn release(&mut self) {
         let now = Instant::now();
+        self.is_timed = self.is_timed || self.gateway.network.roster().level() >= Level::EXPLICIT;
         self.holding.release(now - self.began).into_iter().for_each(|it| self.answer(now, it));
         if self.cadence.1 != Some(self.cadence.0) {
             self.tell_cadence();
@@ -318,8 +323,10 @@ impl<'a> Link<'a> {
         let length_bytes = reply.encoded_len();
         if length_bytes <= PART_BYTES {
             self.unwritten.push(room);
-            let timing = Timing { served: ready_at - read_at, held: now - ready_at };
-            link::put(self.pipe.frame(), Kind::Timing, id, &Spans::from(timing));
+            if self.is_timed {
+                let timing = Timing { served: ready_at - read_at, held: now - ready_at };
+                link::put(self.pipe.frame(), Kind::Timing, id, &Spans::from(timing));
+            }
             return link::put(self.pipe.frame(), Kind::Reply, id, &reply);
         }
         // It may be the reply to a submission, so a want of pages is no refusal.

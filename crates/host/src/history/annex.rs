@@ -47,9 +47,9 @@ struct Listed {
 }
 
 impl History {
-    /// Notes the ledger's level. A release from before level 5 cannot read a block that has an annex.
+    /// Notes the ledger's level. A release from before level 6 cannot read a block that has an annex.
     pub(super) fn set_level(&self, level: Level) {
-        self.makes_annexes.fetch_or(level >= Level::VERSIONED, Ordering::Relaxed);
+        self.makes_annexes.fetch_or(level >= Level::EXPLICIT, Ordering::Relaxed);
     }
 
     pub(super) fn put_block(&self, anchored: &AnchoredBlock) -> Result<()> {

@@ -82,7 +82,7 @@ fn varied(number: u64) -> KeyedRequest {
 
 #[test]
 fn an_annex_gives_every_kind_of_request_among_skipped_ones_and_orders() {
-    let mut shard = Shard::at(Level::VERSIONED);
+    let mut shard = Shard::at(Level::EXPLICIT);
     for numbers in [0..1, 1..100, 100..101, 101..300] {
         let mut batch = shard.batch(numbers.clone().map(varied));
         for (position, number) in (0..).zip(numbers.clone()) {
@@ -109,7 +109,7 @@ fn an_annex_gives_every_kind_of_request_among_skipped_ones_and_orders() {
 #[test]
 fn a_request_that_did_not_run_is_never_given_for_one_that_did() {
     let forged = KeyedRequest { metadata: b"forged".into(), ..payment(1) };
-    let mut shard = Shard::at(Level::VERSIONED);
+    let mut shard = Shard::at(Level::EXPLICIT);
     let mut batch = shard.batch([forged.clone(), payment(1)]);
     batch.screened[0] = Screened::Stale;
     shard.run(Input::Requests(batch));
@@ -125,17 +125,17 @@ fn a_request_that_did_not_run_is_never_given_for_one_that_did() {
 
 #[test]
 fn no_block_has_an_annex_while_an_earlier_release_may_have_to_read_it() {
-    for level in [Level::STRICT, Level::VERSIONED] {
+    for level in [Level::VERSIONED, Level::EXPLICIT] {
         let mut shard = Shard::at(level);
         shard.run(Input::Requests(shard.batch([payment(1)])));
         let anchored = shard.archive();
-        assert_eq!(shard.answers_all(&anchored), level == Level::VERSIONED);
+        assert_eq!(shard.answers_all(&anchored), level == Level::EXPLICIT);
     }
 }
 
 #[test]
 fn one_request_of_a_large_block_needs_few_of_its_bytes_and_damage_never_changes_it() {
-    let mut shard = Shard::at(Level::VERSIONED);
+    let mut shard = Shard::at(Level::EXPLICIT);
     for first in (0..20_000).step_by(1000) {
         shard.run(Input::Requests(shard.batch((first..first + 1000).map(payment))));
     }

@@ -1,9 +1,12 @@
 use super::{tape::SHORTEST_REQUEST_BYTES, *};
 use crate::{
     Assumption, Currency, Digest, Epoch, Height, Leg, Reference, Remarks, SignatureBatch, Spelling,
-    Timestamp, signing_bytes,
+    Timestamp,
     testing::{Setup, account, key, leg, shard, transfer},
 };
+
+/// The byte and the bit that say that a batch is signed by its hash.
+const MARK: (usize, u8) = (33, 0x80);
 
 fn signed(requests: Vec<KeyedRequest>) -> Signed<Requests> {
     let seen = Seen { shard: shard(1), rebuilds: 2, height: Height(3) };
@@ -59,7 +62,7 @@ fn every_shape_is_read_as_its_own_decoder_reads_it_however_its_bytes_are_changed
         read_both_ways(&bytes);
         for at in 0..bytes.len() {
             read_both_ways(&bytes[..at]);
-            for flip in [1, 2, 3, 0x80] {
+            for flip in [1, 2, 3, 0x80].into_iter().filter(|&flip| (at, flip) != MARK) {
                 let mut changed = bytes.clone();
                 changed[at] ^= flip;
                 read_both_ways(&changed);
@@ -102,7 +105,7 @@ fn a_request_that_its_encoding_would_change_is_ill_formed_and_stays_as_it_was_ma
 }
 
 #[test]
-fn only_a_long_batch_of_level_5_is_signed_by_its_hash_and_that_covers_every_byte() {
+fn only_a_long_batch_of_level_6_is_signed_by_its_hash_and_that_covers_every_byte() {
     let ledger = Setup::new(1, [10; 2]).build();
     let (id, owner) = (ledger.genesis.id(), ledger.keys.owner(account(0)));
     let is_sound = |it: &EncodedRequests| {
@@ -110,21 +113,31 @@ fn only_a_long_batch_of_level_5_is_signed_by_its_hash_and_that_covers_every_byte
         batch.add_requests(it);
         batch.all_valid()
     };
-    let (full, short) = (payment(None, b""), shapes().remove(5));
-    for (request, count, is_hashed) in [(&full, 63, false), (&short, 64, false), (&full, 64, true)]
-    {
-        let signed = ledger.sign(signed(vec![request.clone(); count]).body, &owner);
-        let body = borsh::to_vec(&signed.body).unwrap();
-        let hash = blake3::keyed_hash(b"kedge/signed-requests\0\0\0\0\0\0\0\0\0\0\0", &body);
-        let rest: [&[u8]; 2] = if is_hashed { [&[0], hash.as_bytes()] } else { [&[1], &body] };
-        let expected = [b"\x0ekedge/requests", &id.0.0[..], rest[0], rest[1]].concat();
-        assert_eq!(signing_bytes(id, &signed.body), expected);
+    for (level, count, needed) in [
+        (Level::EXPLICIT, 63, Level::VERSIONED),
+        (Level::VERSIONED, 64, Level::VERSIONED),
+        (Level::EXPLICIT, 64, Level::EXPLICIT),
+    ] {
+        let body = signed(vec![payment(None, b""); count]).body;
+        let encoded = EncodedRequests::sign((id, level), body.clone(), &owner);
+        let mut expected = borsh::to_vec(&ledger.sign(body, &owner)).unwrap();
+        if needed == Level::EXPLICIT {
+            let signature_at = expected.len() - size_of::<Signature>();
+            expected[MARK.0] |= MARK.1;
+            let key = b"kedge/signed-requests\0\0\0\0\0\0\0\0\0\0\0";
+            let hash = blake3::keyed_hash(key, &expected[..signature_at - size_of::<PublicKey>()]);
+            let message = [&id.0.0[..], &[0], hash.as_bytes()].concat();
+            let signature = owner.sign_message("kedge/requests", &message);
+            expected[signature_at..].copy_from_slice(&signature.0);
+        }
+        assert_eq!(borsh::to_vec(&encoded).unwrap(), expected);
 
-        let bytes = borsh::to_vec(&signed).unwrap();
-        assert!(is_sound(&borsh::from_slice(&bytes).unwrap()) && is_sound(&signed.into()));
-        for at in (0..bytes.len()).step_by(7) {
-            let mut changed = bytes.clone();
-            changed[at] ^= 1;
+        let read: EncodedRequests = borsh::from_slice(&expected).unwrap();
+        assert_eq!([encoded.level(), read.level()], [needed; 2]);
+        assert!(is_sound(&read) && is_sound(&encoded) && read.body == encoded.body);
+        for (at, flip) in (0..expected.len()).step_by(7).map(|at| (at, 1)).chain([MARK]) {
+            let mut changed = expected.clone();
+            changed[at] ^= flip;
             assert!(!borsh::from_slice(&changed).is_ok_and(|it| is_sound(&it)), "byte {at}");
         }
     }

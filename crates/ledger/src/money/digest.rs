@@ -11,7 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Debug;
 
 use super::key::shortened;
-use crate::{Account, Amount, Key, KeyedRequest, Nonce, ScopedKey, Step, Steps, Tag, Timestamp};
+use crate::{
+    Account, Amount, Key, KeyedRequest, Level, Nonce, ScopedKey, Step, Steps, Tag, Timestamp,
+};
 
 const TAG: Tag = Tag::new("kedge/request-digest");
 
@@ -74,6 +76,19 @@ pub enum Assumption {
     Repays(LoanShare),
     /// Its signer has seen that each payee takes its leg, so the legs [bind](KeyedRequest::binds).
     Payees,
+    /// Its steps in other buckets are meant, so it [travels](KeyedRequest::travels). So does one that
+    /// assumes its payees.
+    Travel,
+}
+
+impl Assumption {
+    /// The lowest level at which every node can read it, if it can read a full digest.
+    pub(crate) fn level(self) -> Level {
+        match self {
+            Self::Nothing | Self::Currency | Self::Repays(_) => Level::BASE,
+            Self::Payees | Self::Travel => Level::EXPLICIT,
+        }
+    }
 }
 
 /// The part of a borrower's loan that is owed to one lender. The default is none of it.
@@ -226,7 +241,7 @@ pub(super) fn read_identity(reader: &mut impl Read) -> io::Result<(Option<Key>, 
 mod tests {
     use super::*;
     use crate::{
-        Batch, Input, Level, Requests, Seen,
+        Batch, Input, Requests, Seen,
         testing::{Setup, account, key, leg, shard, transfer},
     };
 

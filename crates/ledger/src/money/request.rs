@@ -38,8 +38,10 @@ impl Requests {
 
     /// The lowest level at which every node can read it.
     pub fn level(&self) -> Level {
-        let is_new = |it: &KeyedRequest| it.digest.is_full() || it.level() == Level::VERSIONED;
-        if self.requests.iter().any(is_new) { Level::VERSIONED } else { Level::BASE }
+        let of_digest = |it: &KeyedRequest| it.digest.is_full().then_some(Level::VERSIONED);
+        let levels =
+            self.requests.iter().map(|it| it.level().max(of_digest(it).unwrap_or_default()));
+        levels.max().unwrap_or_default()
     }
 
     /// Every step of every request.
@@ -105,7 +107,7 @@ impl KeyedRequest {
 
     /// The lowest level at which every node can run its steps.
     pub fn level(&self) -> Level {
-        self.steps.iter().map(Step::level).max().unwrap_or_default()
+        self.steps.iter().map(Step::level).fold(self.remarks.assumes.level(), Level::max)
     }
 
     /// Whether its steps and its metadata are within their limits.
@@ -333,8 +335,14 @@ impl Batch {
 
 impl From<Signed<Requests>> for Batch {
     fn from(signed: Signed<Requests>) -> Self {
-        let screened = vec![Screened::Passed; signed.body.requests.len()];
-        Self { signed: Arc::new(signed.into()), screened, slots: Vec::new() }
+        EncodedRequests::from(signed).into()
+    }
+}
+
+impl From<EncodedRequests> for Batch {
+    fn from(signed: EncodedRequests) -> Self {
+        let screened = vec![Screened::Passed; signed.count()];
+        Self { signed: Arc::new(signed), screened, slots: Vec::new() }
     }
 }
 
@@ -372,4 +380,4 @@ pub struct BatchRun {
     pub made: Vec<(u16, OrderId)>,
 }
 
-formats!(Requests = "requests" signed_hash hash_if_long);
+formats!(Requests = "requests");

@@ -26,15 +26,16 @@ impl Step {
             | Self::Open { .. }
             | Self::Freeze(..)
             | Self::Close(..) => Level::BASE,
+            Self::Compute { measure: Measure::Forced, .. }
+            | Self::RemoteDebits(..)
+            | Self::Max(..)
+            | Self::Min(..)
+            | Self::Convert { .. } => Level::EXPLICIT,
             Self::Compute { .. }
             | Self::Check { .. }
             | Self::OpenChild { .. }
             | Self::Adjust { .. }
-            | Self::Capture { .. }
-            | Self::RemoteDebits(..)
-            | Self::Max(..)
-            | Self::Min(..)
-            | Self::Convert { .. } => Level::VERSIONED,
+            | Self::Capture { .. } => Level::VERSIONED,
         }
     }
 

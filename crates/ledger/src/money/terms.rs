@@ -342,7 +342,7 @@ impl Appointment {
     /// The lowest level at which every node can read it.
     pub fn level(&self) -> Level {
         let lends = matches!(self, Self::Open { rights, .. } if rights.credit);
-        if lends { Level::VERSIONED } else { Level::BASE }
+        if lends { Level::EXPLICIT } else { Level::BASE }
     }
 
     /// The account that it is about.

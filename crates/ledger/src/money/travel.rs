@@ -91,13 +91,25 @@ pub enum StayEnd {
 }
 
 impl KeyedRequest {
-    /// Whether it is an entry with more than one visit. Such an entry only pays and checks.
+    /// The same entry, which is to travel if it can.
+    #[must_use]
+    pub fn travelling(mut self) -> Self {
+        if self.can_travel() && self.remarks.assumes == Assumption::Nothing {
+            self.remarks.assumes = Assumption::Travel;
+        }
+        self
+    }
+
+    /// Whether it is an entry that goes from bucket to bucket. It must say so, since the same steps in a
+    /// request of level 5 [leave its key unused](crate::Unused::OtherBucket).
     #[inline]
     pub fn travels(&self) -> bool {
-        self.steps.len() > 1
-            && self.digest.is_full()
-            && self.steps.iter().all(Step::can_travel)
-            && self.visits() > 1
+        matches!(self.remarks.assumes, Assumption::Travel | Assumption::Payees) && self.can_travel()
+    }
+
+    /// Whether it has more than one visit, and only pays and checks.
+    fn can_travel(&self) -> bool {
+        self.digest.is_full() && self.steps.iter().all(Step::can_travel) && self.visits() > 1
     }
 
     /// How many runs of steps in one bucket it has.

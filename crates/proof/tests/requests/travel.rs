@@ -19,7 +19,7 @@ fn at_most(number: u64, bound: i64) -> Step {
 
 fn entry(scope: u64, steps: &[Step]) -> KeyedRequest {
     let digest = Digest::of_call(CallKind::Entry, b"");
-    KeyedRequest::new(key(scope, "key"), digest, steps.iter().copied())
+    KeyedRequest::new(key(scope, "key"), digest, steps.iter().copied()).travelling()
 }
 
 impl World {
@@ -252,10 +252,14 @@ fn the_longest_entry_travels_and_one_that_no_bundle_could_hold_does_not_set_out(
 }
 
 #[test]
-fn a_request_of_level_4_does_not_travel() {
+fn a_request_of_an_earlier_level_does_not_travel() {
     let (mut world, steps) = (World::with_travellers(), [pay(ANN, BOB, 1), pay(BOB, ANN, 1)]);
-    let old = KeyedRequest { digest: Digest::default(), ..entry(ANN, &steps) };
-    assert_eq!(world.ask(OFFICER, old), Err(Unused::OtherBucket(account(BOB))));
+    assert_eq!(entry(ANN, &steps).level(), kedge_ledger::Level::EXPLICIT);
+    for digest in [Digest::default(), Digest::of_call(CallKind::Entry, b"")] {
+        let old = KeyedRequest::new(key(ANN, "key"), digest, steps);
+        assert_eq!(old.weight(), steps.len());
+        assert_eq!(world.ask(OFFICER, old), Err(Unused::OtherBucket(account(BOB))));
+    }
 }
 
 #[test]

@@ -17,7 +17,7 @@ fn send_entry(source: &mut Rig) {
     let check = |number| Step::Check { account: account(number), at_least: None, at_most: None };
     let steps = [check(PAYER)].into_iter().chain([check(1); ENTRY_STEPS - 1]);
     let (digest, key) = (Digest::of_call(CallKind::Entry, &[]), source.chain.closed().to_string());
-    let entry = KeyedRequest { digest, ..doing(&key, steps) };
+    let entry = KeyedRequest { digest, ..doing(&key, steps) }.travelling();
     assert_eq!(source.send(source.chain.seen(), entry), None);
     source.finish_block();
 }

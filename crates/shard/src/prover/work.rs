@@ -120,7 +120,7 @@ impl Work {
             let Some(thread) = is_ready.then(|| idle.next()).flatten() else { continue };
             let operations = block.iter().flat_map(|it| &it.pieces).map(Piece::operations);
             let is_preloaded = context.settings.proof.preloaded
-                && context.level(chain) >= Level::VERSIONED
+                && context.level(chain) >= Level::EXPLICIT
                 && operations.sum::<u64>() <= MAX_PRELOADED_OPERATIONS;
             let handle = JobHandle::new(thread, task.cost(context, block, span), is_preloaded);
             let genesis = context.genesis.clone();

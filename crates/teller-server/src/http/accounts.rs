@@ -2,7 +2,9 @@
 
 use axum::{http::StatusCode, response::Response};
 use kedge_events::decode_metadata;
-use kedge_ledger::{AccountId, AccountName, Amount, Currency, Label, PublicKey, Role, ScopedKey};
+use kedge_ledger::{
+    AccountId, AccountName, Amount, Currency, Label, Level, PublicKey, Role, ScopedKey,
+};
 use kedge_service::{Holder, Naming};
 use kedge_teller::{Answer, Call, Change, Failure, NewAccount, Task, Transfer, WaitFor};
 use serde::{Deserialize, Serialize};
@@ -235,14 +237,14 @@ pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
     if limit.is_some() && (debt_limit.is_some() || lent.is_some()) {
         return Err(Problem::malformed("`limit` goes with neither `min` nor `lent`"));
     }
-    let is_versioned =
+    let needs_level_6 =
         remote_debits.is_some() || max.is_some() || debt_limit.is_some() || lent.is_some();
     let needs = [
         // The answer shows the account.
         (Action::Read, true),
         (Action::Freeze, is_frozen.or(is_closed).is_some()),
         (Action::Rekey, owner.is_some()),
-        (Action::Lend, limit.is_some() || is_versioned),
+        (Action::Lend, limit.is_some() || needs_level_6),
     ];
     needs.into_iter().filter(|it| it.1).try_for_each(|(action, _)| caller.may(action))?;
     let id = ScopedKey { scope: caller.account_in_path().await?, key: keyed.key };
@@ -250,8 +252,9 @@ pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
         Some(Text(lender)) => Some(caller.subject(lender).await?),
         None => None,
     };
-    if is_versioned {
-        caller.ensure_level_for("any of `min`, `max`, `lent` and `remote_debits`").await?;
+    if needs_level_6 {
+        let what = "any of `min`, `max`, `lent` and `remote_debits`";
+        caller.ensure_level(Level::EXPLICIT, what).await?;
     }
     let owner = owner.map(|it| it.0);
     let change =
@@ -290,11 +293,9 @@ pub(super) async fn list(caller: Caller) -> Result<Response, Problem> {
     let after = from.map(|it| it.parse::<Label>()).transpose().map_err(refusal)?;
     let (limit, parent) = (fields::page_limit(limit)?, caller.subject(parent).await?);
     caller.customer(parent).await?;
-    let mut children = Vec::new();
-    if caller.is_versioned().await? {
-        let client = caller.app.client.corroborating();
-        children = caller.in_time(client.children(parent, after, limit + 1)).await?;
-    }
+    caller.ensure_level(Level::EXPLICIT, "a list of sub-accounts").await?;
+    let client = caller.app.client.corroborating();
+    let mut children = caller.in_time(client.children(parent, after, limit + 1)).await?;
     let more = children.len() > limit as usize;
     children.truncate(limit as usize);
     let last = children.last().and_then(|it| it.account.parent(it.id)).filter(|_| more);
@@ -343,7 +344,7 @@ impl Caller {
             return Err(Problem::malformed("only an account's owner can give it `remote_debits`"));
         }
         self.may(Action::Lend)?;
-        self.ensure_level_for("`remote_debits`").await
+        self.ensure_level(Level::EXPLICIT, "`remote_debits`").await
     }
 
     /// The number of an account that is to have a sub-account.

@@ -3,7 +3,7 @@
 use axum::response::Response;
 use futures_util::future::Either;
 use kedge_ledger::{
-    AccountId, Amount, Leg, MAX_STEPS, Measure, PublicKey, Reference, ScopedKey, Timestamp,
+    AccountId, Amount, Leg, Level, MAX_STEPS, Measure, PublicKey, Reference, ScopedKey, Timestamp,
 };
 use kedge_service::Naming;
 use kedge_teller::{
@@ -138,6 +138,9 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let accounts = steps.iter().map(StepRequest::asker).chain(payees.iter().copied()).collect();
     let names = caller.names_with_parents(accounts, steps.len()).await;
     let askers = each(&steps, |step| names.subject(&caller, step.asker()))?;
+    if let Some(what) = of_level_6(&steps, &askers) {
+        caller.ensure_level(Level::EXPLICIT, what).await?;
+    }
     let id = match steps[0].hold() {
         Some((hold, by)) => key_for((hold, by.map(|_| askers[0])), keyed.key),
         None => ScopedKey { scope: askers[0], key: keyed.key },
@@ -179,6 +182,20 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
         }
     }
     caller.show_outcome(answer).await
+}
+
+/// What the entry asks for that a ledger of level 5 lacks.
+fn of_level_6(steps: &[StepRequest], askers: &[AccountId]) -> Option<&'static str> {
+    let own = steps.iter().find_map(|step| match step {
+        StepRequest::Pay(Pay { force: Some(true), .. }) => Some("`force`"),
+        StepRequest::Update(Update { min: Some(_), .. }) => Some("`min`"),
+        StepRequest::Update(Update { max: Some(_), .. }) => Some("`max`"),
+        StepRequest::Update(Update { remote_debits: Some(_), .. }) => Some("`remote_debits`"),
+        _ => None,
+    });
+    let travels = steps.iter().all(|it| matches!(it, StepRequest::Pay(_) | StepRequest::Check(_)))
+        && askers.iter().any(|it| it.bucket() != askers[0].bucket());
+    own.or(travels.then_some("an entry across buckets"))
 }
 
 /// Has a problem with any of `steps` name that step.

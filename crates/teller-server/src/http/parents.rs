@@ -104,24 +104,30 @@ impl Caller {
             && self.permit.accounts.iter().flatten().any(|range| meets_bucket_of(range, id))
     }
 
-    /// Whether the ledger is at level 5. A no is never from an old roster.
-    pub(super) async fn is_versioned(&self) -> Result<bool, Problem> {
-        let is_known = || self.app.client.known_roster().level() >= Level::VERSIONED;
+    /// Whether the ledger has `level`. A no is never from an old roster.
+    async fn has_level(&self, level: Level) -> Result<bool, Problem> {
+        let is_known = || self.app.client.known_roster().level() >= level;
         if !is_known() {
             self.in_time(Box::pin(self.app.directory.refresh())).await?;
         }
         Ok(is_known())
     }
 
-    /// Refuses `what` the ledger's level does not allow yet.
+    /// Refuses `what` on a ledger below level 5.
     pub(super) async fn ensure_level_for(&self, what: &str) -> Result<(), Problem> {
-        let why = || format!("{what} needs level 5, which this ledger gets from `kedge upgrade`");
-        self.is_versioned().await?.then_some(()).ok_or_else(|| Problem::malformed(why()))
+        self.ensure_level(Level::VERSIONED, what).await
+    }
+
+    /// Refuses `what` on a ledger below `level`.
+    pub(super) async fn ensure_level(&self, level: Level, what: &str) -> Result<(), Problem> {
+        let why =
+            || format!("{what} needs level {level}, which this ledger gets from `kedge upgrade`");
+        self.has_level(level).await?.then_some(()).ok_or_else(|| Problem::malformed(why()))
     }
 
     /// Takes the sub-accounts out of `unknown`, unless every node can read a question about one.
     pub(super) async fn spare_old_nodes(&self, unknown: &mut Vec<Naming>, names: &mut Names) {
-        let failure = match self.is_versioned().await {
+        let failure = match self.has_level(Level::VERSIONED).await {
             Ok(true) => return,
             Ok(false) => Failure::NoSuchName,
             Err(_) => Failure::Unavailable(None),

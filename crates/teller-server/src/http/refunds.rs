@@ -9,7 +9,9 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use kedge_client::Error;
-use kedge_ledger::{AccountId, Amount, Key, MAX_STEPS, OrderId, Record, Reference, ScopedKey};
+use kedge_ledger::{
+    AccountId, Amount, Key, Level, MAX_STEPS, OrderId, Record, Reference, ScopedKey,
+};
 use kedge_service::{Cursor, Refusal, Selection};
 use kedge_teller::{
     Answer, Call, Failure, FoundLeg, FullId, LegId, Marked, Refund, Status, Task, Transfer,
@@ -73,7 +75,7 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
         RefundRequest::read(&mut caller).await?;
     if force {
         caller.may(crate::Action::Force)?;
-        caller.ensure_level_for("`force`").await?;
+        caller.ensure_level(Level::EXPLICIT, "`force`").await?;
     }
     let (transfer, position) = (caller.transfer_in_path(leg).await?, leg);
     let (amount, reference) = (amount.map(|it| it.0), reference.unwrap_or_default().0);

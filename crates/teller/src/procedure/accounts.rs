@@ -67,7 +67,7 @@ pub struct Change {
     pub conversion: Option<(AccountId, Amount)>,
 }
 
-/// A digest covers this, so a change that needs no level 5 keeps the bytes that it always had.
+/// A digest covers this, so a change that needs no level 6 keeps the bytes that it always had.
 impl BorshSerialize for Change {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { is_frozen, is_closed, owner, limit, remote_debits, max, debt_limit, conversion } =

@@ -164,7 +164,12 @@ impl Desk {
 
     /// Whether the ledger is known to have level 5.
     pub(super) fn is_versioned(&self) -> bool {
-        self.level >= Level::VERSIONED
+        self.has(Level::VERSIONED)
+    }
+
+    /// Whether the ledger is known to have reached `level`.
+    pub(super) fn has(&self, level: Level) -> bool {
+        self.level >= level
     }
 
     /// Fails unless the ledger is known to keep a call's kind with its request.

@@ -281,7 +281,7 @@ impl Task {
         let (call, keyed) = PayeesCall::of(given[0].subject(), by, keyed);
         let likeness = Likeness::of_steps(&steps, &keyed);
         let digest = kind.digest(&(&given, keyed.deadline, &keyed.metadata));
-        let request = request(given[0].subject(), digest, steps, keyed);
+        let request = request(given[0].subject(), digest, steps, keyed).travelling();
         Ok(Self::procedure((given, request), run).with_likeness(likeness).made_by(call))
     }
 }

@@ -1,7 +1,7 @@
 //! Exchanges: two payments in two currencies, of which both are made or neither.
 //!
 //! An exchange is one entry, which [travels](kedge_ledger::TravellingEntry) from its customer to its dealer.
-//! Where that cannot be, the dealer's money comes through a [till](super::tills) instead.
+//! Below level 6, or where that cannot be, the dealer's money comes through a [till](super::tills) instead.
 //!
 //! A payee that is closed after the teller has looked still takes its leg, or one side would be paid
 //! alone. So the teller looks again for each attempt, and a closing has every shard skip the attempts
@@ -10,7 +10,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use kedge_ledger::{
-    Account, AccountId, Amount, Assumption, Digest, KeyedRequest, Leg, ScopedKey, Step, Till,
+    Account, AccountId, Amount, Assumption, Digest, KeyedRequest, Leg, Level, ScopedKey, Step, Till,
 };
 use kedge_service::{Catalog, CatalogReply, Refusal, Reply, Request};
 
@@ -104,7 +104,7 @@ impl Exchange {
         Ok(Payers {
             dealer,
             need: if is_doomed { Amount::ZERO } else { buy.amount },
-            fit_an_entry: desk.ensure_versioned().is_ok()
+            fit_an_entry: desk.has(Level::EXPLICIT)
                 && dealer.is_some_and(|it| it.obeys(customer.owner) && can_opt_in(it))
                 && lane.is_some_and(|it| it.terms.role.rights().freeze),
         })

@@ -1,4 +1,4 @@
-//! Paying with the money of an account in another bucket, where no entry can travel there: below level 5,
+//! Paying with the money of an account in another bucket, where no entry can travel there: below level 6,
 //! for a dealer with a key of its own, and for a funded overdraft.
 //!
 //! Such a request debits only its own bucket. So the other account, the **source**, has a **till** there.

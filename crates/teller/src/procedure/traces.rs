@@ -1,6 +1,6 @@
 //! The quick way to final history, which procedures try before the ordinary questions.
 
-use kedge_ledger::{Height, OrderId, Record, ScopedKey, ShardId, Ticket};
+use kedge_ledger::{Height, Level, OrderId, Record, ScopedKey, ShardId, Ticket};
 use kedge_service::{Executed, Probe, Probes, Recorded, Reply, Request, Trace};
 
 use super::desk::{Desk, Halt};
@@ -61,6 +61,9 @@ impl Desk {
     }
 
     async fn probe(&self, target: Target, probe: Probe) -> Option<Trace> {
+        if !self.has(Level::EXPLICIT) {
+            return None;
+        }
         let reply = self.ask(target, Request::Probes(Probes(vec![probe]))).await.ok()?;
         let Reply::Traces(mut traces) = reply else { unreachable!() };
         traces.0.pop()?

@@ -44,12 +44,13 @@ impl Story {
         let terms = Terms { remote_debits: true, role, ..Terms::default() };
         self.keep(&Account { terms, ..Account::new(signer, Amount(1)) });
         let steps = [Step::RemoteDebits(Some(account(1)), true), Step::Max(account(1), role.max())];
-        let request = KeyedRequest {
-            remarks: Remarks { spelling: None, assumes: Assumption::Payees },
-            ..KeyedRequest::new(id, Digest::of_call(CallKind::Update, b"content"), steps)
-        };
+        let request = KeyedRequest::new(id, Digest::of_call(CallKind::Update, b"content"), steps);
         let seen = Seen { shard: shard(1), rebuilds: 0, height: Height(1) };
-        self.keep(&Requests { lane: paid.id(), seen, requests: vec![request] });
+        for assumes in [Assumption::Payees, Assumption::Travel] {
+            let request =
+                KeyedRequest { remarks: Remarks { spelling: None, assumes }, ..request.clone() };
+            self.keep(&Requests { lane: paid.id(), seen, requests: vec![request] });
+        }
         let fates = vec![Fate::Unused(Unused::TooLong), Fate::Unused(Unused::NoDebts)];
         let ran = Some(Ran { time: Timestamp(9), replayed: false, fates });
         self.keep(&BatchAnswer { next_nonce: Nonce(3), ran });

@@ -175,7 +175,9 @@ impl Forger<'_> {
         let body = Requests {
             lane: OrderId { payer: stage.at(OFFICER), nonce: Nonce(0) },
             seen: Seen { shard: books.shard, rebuilds: 0, height: books.height },
-            requests: vec![KeyedRequest { epoch, ..KeyedRequest::new(id, digest, steps) }],
+            requests: vec![
+                KeyedRequest { epoch, ..KeyedRequest::new(id, digest, steps) }.travelling(),
+            ],
         };
         Batch { slots: vec![(0, DEALT)], ..self.ledger.sign(body, &stage.key).into() }
     }

@@ -106,7 +106,7 @@ impl Request {
     /// Whether it only pays and checks, and does so in more than one bucket.
     pub(super) fn travels(&self) -> bool {
         let buckets = Option::<BTreeSet<_>>::from_iter(self.steps.iter().map(bucket_of));
-        self.has_full_digest && buckets.is_some_and(|it| it.len() > 1)
+        self.may_travel && buckets.is_some_and(|it| it.len() > 1)
     }
 
     /// Whether its payees take their legs whatever their terms are by then.

@@ -236,7 +236,7 @@ impl Run {
         }
         self.calm()?;
         self.operator.begin(self.world.now, Growth::Currency);
-        if self.world.roster.level() >= Level::VERSIONED {
+        if self.world.roster.level() >= Level::EXPLICIT {
             self.operator.begin(self.world.now, Growth::Debts);
         }
         self.bank.book.lends_freely = self.plan.debts;
@@ -273,7 +273,7 @@ impl Run {
     fn open_bank_accounts(&mut self, bucket: BucketId) -> Check {
         let shard = self.clients.home_of(bucket).shard;
         self.bank.homes.insert(bucket, shard);
-        let can_lend = self.world.roster.level() >= Level::VERSIONED;
+        let can_lend = self.world.roster.level() >= Level::EXPLICIT;
         let lanes = LANES.map(|(slot, owner, rights)| {
             let credit = can_lend && slot == LANES[0].0;
             (slot, owner, Currency::FIRST, Rights { credit, ..rights })

@@ -157,9 +157,11 @@ impl Book {
             requests.extend(
                 (weight + entry.weight() <= room).then_some(KeyedRequest { epoch, ..entry }),
             );
+        }
+        if level >= Level::EXPLICIT {
             let id = ScopedKey { scope: lane, key: self.new_key() };
             let digest = Digest::of_call(CallKind::Entry, &[]);
-            let journey = KeyedRequest::new(id, digest, self.journey(lane.bucket()));
+            let journey = KeyedRequest::new(id, digest, self.journey(lane.bucket())).travelling();
             let weight = requests.iter().chain([&journey]).map(KeyedRequest::weight).sum::<usize>();
             requests.extend((weight < room).then_some(KeyedRequest { epoch, ..journey }));
         }

@@ -12,7 +12,7 @@ use super::shard_of;
 
 #[derive(Default)]
 pub(crate) struct Streaming {
-    /// The shards at level 5.
+    /// The shards at level 5 or above.
     shards: BTreeSet<ShardId>,
     /// The streamed tasks that have reached each member.
     delivered: BTreeSet<(NodeId, Height, Span)>,

@@ -1,4 +1,4 @@
-//! Ledgers whose genesis has no level, on their way to the highest.
+//! Ledgers of earlier releases, on their way to the highest.
 
 use kedge_ledger::{Level, testing::account};
 use kedge_service::{Refusal, Reply, Request};
@@ -41,6 +41,16 @@ fn every_promise_holds_while_a_ledger_at_level_4_switches_in_a_storm() -> Check 
         assert_eq!(run.play().failure, None, "seed {seed}");
     }
     Ok(())
+}
+
+#[test]
+fn every_promise_holds_while_a_ledger_that_began_at_level_5_switches_in_a_storm() {
+    for seed in 18..24 {
+        let mut plan = Plan::draw(seed).with_tellers(50).with_bank(50).with_market(50);
+        plan.upgrade_storm = Some(if seed % 2 == 0 { 1 } else { plan.storms() });
+        plan.setup.founding.as_mut().unwrap().level = Level::VERSIONED;
+        assert_eq!(Run::new(plan, false).play().failure, None, "seed {seed}");
+    }
 }
 
 /// The oracle knows only the strict rules, so it would notice a request that ran by the lenient ones.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_ledger::{Block, Height, Piece, SEATS, Seat, Size};
+use kedge_ledger::{Block, Height, Level, Piece, SEATS, Seat, Size};
 use kedge_proof::{Span, is_divisible};
 use kedge_service::Counter;
 
@@ -211,7 +211,9 @@ impl Turns {
     /// it as soon as one of its provers is as good as any that may join them.
     pub(super) fn find_gatherer(&mut self, context: &Context, height: Height) {
         let turn = &self.unproved[&height];
-        let is_due = turn.is_all_dealt() || context.settings.proof.preloaded;
+        let preloads =
+            context.settings.proof.preloaded && context.roster.level() >= Level::EXPLICIT;
+        let is_due = turn.is_all_dealt() || preloads;
         if turn.gatherer.is_some() || !turn.is_cut() || !is_due {
             return;
         }
