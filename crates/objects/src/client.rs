@@ -15,14 +15,19 @@ use std::{
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use kedge_store::objects::{ObjectError, Objects, Result, Want};
 use object_store::{
-    GetOptions, ListResult, ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem,
-    path::Path,
+    GetOptions, GetResult, GetResultPayload, ListResult, ObjectStore, ObjectStoreExt, PutPayload,
+    local::LocalFileSystem, path::Path,
 };
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{credentials::Credentials, directory};
+use crate::{
+    credentials::Credentials,
+    directory,
+    progress::{Progress, STEP_BYTES},
+};
 
-/// How long any request may take, and how much longer for each MiB that it carries.
+/// How long a call may stand still, and how much longer for each MiB that may move unseen: in a
+/// socket's buffer, or to a directory.
 const PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE_PER_MIB: Duration = Duration::from_secs(1);
 const MAX_WORD_BYTES: usize = 64;
@@ -72,7 +77,7 @@ impl Client {
         let (backend, (done, result)) = (self.backend.clone(), mpsc::channel());
         self.runtime.as_ref().expect("it is not dropped").spawn(async move {
             let all = async { work(backend.clone(), backend.store().await?).await };
-            drop(done.send(all.await));
+            drop(done.send(Progress::track(all).await));
         });
         result.recv().unwrap_or_else(|_| Err(ObjectError::Unavailable("its client failed".into())))
     }
@@ -98,16 +103,21 @@ impl Backend {
         Ok(Arc::new(store.with_fsync(true).with_automatic_cleanup(true)))
     }
 
-    /// Waits for a request that carries so many `bytes`. Whatever fails, the store is unavailable.
+    /// Waits for a request of which so many `bytes` move unseen. Whatever fails, the store is unavailable.
     async fn within<T>(
         &self,
         bytes: u64,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
         let patience = PATIENCE + PATIENCE_PER_MIB * (bytes >> 20).min(1024) as u32;
-        match tokio::time::timeout(patience, request).await {
-            Ok(done) => done.map_err(|error| ObjectError::Unavailable(self.describe(&error))),
-            Err(_) => {
+        let progress = Progress::current();
+        match progress.unless_silent(patience, request).await {
+            Some(Ok(done)) => {
+                progress.note();
+                Ok(done)
+            }
+            Some(Err(error)) => Err(ObjectError::Unavailable(self.describe(&error))),
+            None => {
                 let seconds = patience.as_secs();
                 Err(ObjectError::Unavailable(format!("it did not answer within {seconds} s")))
             }
@@ -175,7 +185,12 @@ impl Backend {
         let found = self.unless_absent(request).await?.ok_or(ObjectError::Missing(name))?;
         let Some(found) = found else { return Ok(Vec::new()) };
         let bytes = found.range.end.saturating_sub(found.range.start);
-        Ok(self.within(bytes.saturating_mul(others), found.bytes()).await?.into())
+        match found.payload {
+            GetResultPayload::Stream(_) => self.within(0, download(found)).await,
+            GetResultPayload::File(..) => {
+                Ok(self.within(bytes.saturating_mul(others), found.bytes()).await?.into())
+            }
+        }
     }
 
     /// So many `bytes` are on their way at once.
@@ -208,6 +223,18 @@ impl Backend {
         let working = async { Ok(tokio::task::spawn_blocking(|| work(root)).await?) };
         self.within(0, working).await?.map_err(|it| ObjectError::Unavailable(it.to_string()))
     }
+}
+
+async fn download(found: GetResult) -> object_store::Result<Vec<u8>> {
+    let (progress, mut chunks, mut bytes) = (Progress::current(), found.into_stream(), Vec::new());
+    while let Some(chunk) = chunks.try_next().await? {
+        let steps = bytes.len() / STEP_BYTES;
+        bytes.extend_from_slice(&chunk);
+        if bytes.len() / STEP_BYTES > steps {
+            progress.note();
+        }
+    }
+    Ok(bytes)
 }
 
 fn asks_for_checksum(error: &ObjectError) -> bool {
@@ -259,5 +286,34 @@ impl Objects for Client {
             stream::iter(names).map(remove).buffer_unordered(16).try_collect::<()>().await?;
             backend.in_directory(move |root| directory::remove_drafts(&root, folder.as_ref())).await
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::{
+        chunked::ChunkedStore,
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
+
+    use super::*;
+
+    /// Reads an object of 50 steps, each of which takes so many seconds.
+    async fn read_slowly(step_s: u32) -> Result<usize> {
+        let memory = Arc::new(InMemory::new());
+        memory.put(&"name".into(), vec![7; 50 * STEP_BYTES].into()).await.unwrap();
+        let wait_get_per_byte = Duration::from_secs(step_s.into()) / STEP_BYTES as u32;
+        let config = ThrottleConfig { wait_get_per_byte, ..ThrottleConfig::default() };
+        let store: Store =
+            Arc::new(ThrottledStore::new(ChunkedStore::new(memory, STEP_BYTES), config));
+        let backend = Backend::Directory(PathBuf::new());
+        Progress::track(backend.get(&store, "name".to_owned().into(), 1)).await.map(|it| it.len())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_fails_only_once_its_bytes_have_stood_still() {
+        assert_eq!(read_slowly(8).await, Ok(50 * STEP_BYTES));
+        assert!(matches!(read_slowly(12).await, Err(ObjectError::Unavailable(_))));
     }
 }

@@ -6,6 +6,7 @@
 mod client;
 mod credentials;
 mod directory;
+mod progress;
 mod s3;
 #[cfg(test)]
 mod tests;

@@ -3,6 +3,8 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use futures_util::{StreamExt, stream};
+use http_body_util::BodyExt;
 use object_store::{
     BackoffConfig, ClientOptions, RetryConfig,
     aws::{AmazonS3Builder, Checksum},
@@ -17,9 +19,12 @@ use crate::{
     Location, LocationError,
     client::Backend,
     credentials::{Credentials, Environment},
+    progress::{Progress, STEP_BYTES},
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A socket takes a shorter body at once, so there is no progress to see.
+const LONG_BODY_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Connector(pub(crate) reqwest::Client);
@@ -34,6 +39,9 @@ impl HttpConnector for Connector {
 impl HttpService for Connector {
     /// The library would read a gateway's page, or any other markup, as a listing of nothing.
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.body().content_length() > LONG_BODY_BYTES {
+            return self.upload(request).await;
+        }
         let query = request.uri().query().unwrap_or_default();
         let is_listing = query.split('&').any(|pair| pair == "list-type=2");
         let response = HttpService::call(&self.0, request).await?;
@@ -48,6 +56,30 @@ impl HttpService for Connector {
             return Err(HttpError::new(HttpErrorKind::Decode, why));
         }
         Ok(HttpResponse::from_parts(head, body.into()))
+    }
+}
+
+impl Connector {
+    /// Sends a long body in steps, each of which counts as progress.
+    async fn upload(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let failure = |error: reqwest::Error| {
+            let kind =
+                if error.is_connect() { HttpErrorKind::Connect } else { HttpErrorKind::Request };
+            HttpError::new(kind, error.without_url())
+        };
+        let ((head, body), progress) = (request.into_parts(), Progress::current());
+        let body = body.collect().await?.to_bytes();
+        let steps = stream::iter((0..body.len()).step_by(STEP_BYTES)).map(move |start| {
+            progress.note();
+            Ok::<_, HttpError>(body.slice(start..body.len().min(start + STEP_BYTES)))
+        });
+        let request = self.0.request(head.method, head.uri.to_string()).headers(head.headers);
+        let answer =
+            request.body(reqwest::Body::wrap_stream(steps)).send().await.map_err(failure)?;
+        let (status, headers) = (answer.status(), answer.headers().clone());
+        let mut response = HttpResponse::new(answer.bytes().await.map_err(failure)?.into());
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        Ok(response)
     }
 }
 

@@ -270,3 +270,25 @@ fn a_gateways_404_is_no_write_and_no_deletion() {
         assert!(is_outage(objects.put("new".into(), Vec::new())));
     }
 }
+
+#[test]
+fn a_long_object_is_sent_whole_and_its_refusal_is_told() {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let object = Vec::from_iter((0..300_001_u32).map(|it| (it % 251) as u8));
+    let server = thread::spawn(move || {
+        ["200 OK", "403 No"].map(|status| {
+            let mut stream = BufReader::new(listener.accept().unwrap().0);
+            (&mut stream).lines().map_while(Result::ok).find(String::is_empty);
+            let mut body = vec![0; 300_001];
+            std::io::Read::read_exact(&mut stream, &mut body).unwrap();
+            stream.get_mut().write_all(answer(status, "Denied").as_bytes()).unwrap();
+            body
+        })
+    });
+    let objects = s3(&endpoint, "keys").open(folder_with(CREDENTIALS).path()).unwrap().unwrap();
+    assert_eq!(objects.put("name".into(), object.clone()), Ok(()));
+    let said = objects.put("name".into(), object.clone()).unwrap_err().to_string();
+    assert!(said.contains("Denied"), "{said}");
+    assert!(server.join().unwrap().iter().all(|it| *it == object));
+}

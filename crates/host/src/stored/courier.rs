@@ -22,7 +22,7 @@ use crate::{Lane, effect::Outlet};
 
 /// One job passes on so many objects, or so many bytes.
 const STEP_OBJECTS: usize = 512;
-const STEP_BYTES: u64 = 32 << 20;
+const STEP_BYTES: usize = 32 << 20;
 
 pub(super) struct Courier {
     spool: Arc<Spool>,
@@ -95,9 +95,15 @@ impl Courier {
         {
             self.chore.is_busy = true;
             let (ahead, value) = (self.ahead, fresh_value(outlet));
+            let step = (self.chore.share_of(STEP_OBJECTS), self.chore.share_of(STEP_BYTES) as u64);
             outlet.run(Lane::Offload, move |_| {
-                DepotOutcome::Delivered(deliver(&spool, ahead, &inspector, (assurance, value)))
-                    .into()
+                DepotOutcome::Delivered(deliver(
+                    &spool,
+                    (ahead, step),
+                    &inspector,
+                    (assurance, value),
+                ))
+                .into()
             });
         }
     }
@@ -111,26 +117,26 @@ impl Courier {
             }
             Ok(None) => {
                 self.ahead = None;
-                self.chore.finish(outlet, None, PAUSE);
+                self.chore.rest(outlet, PAUSE);
             }
             Err(_) => {}
         }
     }
 
     pub(super) fn handle_released(&mut self, outlet: &mut Outlet, is_released: bool) {
-        self.chore.finish(outlet, None, PAUSE * u32::from(!is_released || self.has_caught_up));
+        self.chore.rest(outlet, PAUSE * u32::from(!is_released || self.has_caught_up));
     }
 }
 
 /// Sees that the store has the oldest deposits, or those from `ahead` on, unless the disk gives none.
 fn deliver(
     spool: &Spool,
-    ahead: Option<SpoolPlace>,
+    (ahead, (most, most_bytes)): (Option<SpoolPlace>, (usize, u64)),
     inspector: &Inspector,
     (assurance, value): (Assurance, Hash),
 ) -> Result<Option<Batch>> {
     let place = ahead.unwrap_or_else(|| spool.oldest());
-    let Ok(Some(found)) = spool.read_from(place, STEP_OBJECTS, STEP_BYTES) else { return Ok(None) };
+    let Ok(Some(found)) = spool.read_from(place, most, most_bytes) else { return Ok(None) };
     let shelf = &inspector.shelf;
     let names = Vec::from_iter(found.objects.iter().map(|(name, _)| name.clone()));
     let probe = matches!(assurance, Assurance::Witnesses).then_some(value);

@@ -48,28 +48,33 @@ impl Inspector {
     /// Reads the pack of each of `slots`. Those up to `writable` that are wrong or missing are
     /// written from the archive, and are read again.
     pub(super) fn secure(&self, slots: &[u64], writable: u64) -> Result<Vec<Verdict>> {
+        self.secure_each(slots, writable)?.into_iter().collect()
+    }
+
+    /// The same, but a request that fails costs only the verdicts that needed it.
+    pub(super) fn secure_each(&self, slots: &[u64], writable: u64) -> Result<Vec<Result<Verdict>>> {
         self.secure_by(Self::compare, slots, writable)
     }
 
     /// The same for packs that are about to leave the disk, which are held against their anchors alone.
     pub(super) fn secure_for_good(&self, slots: &[u64]) -> Result<Vec<Verdict>> {
-        self.secure_by(Self::inspect, slots, u64::MAX)
+        self.secure_by(Self::inspect, slots, u64::MAX)?.into_iter().collect()
     }
 
     fn secure_by(
         &self,
-        inspect: fn(&Self, &[u64]) -> Result<Vec<Verdict>>,
+        inspect: fn(&Self, &[u64]) -> Vec<Result<Verdict>>,
         slots: &[u64],
         writable: u64,
-    ) -> Result<Vec<Verdict>> {
+    ) -> Result<Vec<Result<Verdict>>> {
         if slots.is_empty() {
             return Ok(Vec::new());
         }
         self.in_own_store(|| {
-            let mut verdicts = inspect(self, slots)?;
+            let mut verdicts = inspect(self, slots);
             let (mut objects, mut written, mut revised) = (Vec::new(), Vec::new(), Vec::new());
             for (&slot, verdict) in slots.iter().zip(&mut verdicts) {
-                if matches!(verdict, Verdict::Lacking(_))
+                if matches!(verdict, Ok(Verdict::Lacking(_)))
                     && slot <= writable
                     && let Some(own) = self.history.local_records(self.shelf.pack_of(slot))
                 {
@@ -79,8 +84,11 @@ impl Inspector {
                 }
             }
             if !objects.is_empty() {
-                self.shelf.objects.put_all(objects)?;
-                revised.into_iter().zip(inspect(self, &written)?).for_each(|(old, new)| *old = new);
+                let found = match self.shelf.objects.put_all(objects) {
+                    Ok(()) => inspect(self, &written),
+                    Err(error) => vec![Err(error); written.len()],
+                };
+                revised.into_iter().zip(found).for_each(|(old, new)| *old = new);
             }
             Ok(verdicts)
         })
@@ -91,13 +99,13 @@ impl Inspector {
         if self.shelf.kind.shard.is_some() { self.base } else { u64::MAX }
     }
 
-    fn inspect(&self, slots: &[u64]) -> Result<Vec<Verdict>> {
+    fn inspect(&self, slots: &[u64]) -> Vec<Result<Verdict>> {
         slots.iter().zip(self.shelf.read(slots)).map(|(&slot, it)| self.judge(slot, it)).collect()
     }
 
     /// Does what [`inspect`](Self::inspect) does. But a block that has the very bytes of this member's
     /// own is not decoded and hashed again, which would cost as much as executing it did.
-    fn compare(&self, slots: &[u64]) -> Result<Vec<Verdict>> {
+    fn compare(&self, slots: &[u64]) -> Vec<Result<Verdict>> {
         if self.shelf.kind.shard.is_none() {
             return self.inspect(slots);
         }

@@ -34,7 +34,7 @@ use super::{
     sharing::Sharing,
     sync::Synced,
     unset::Unset,
-    upload::Upload,
+    upload::{Step, Upload},
     witnesses::Witnesses,
 };
 use crate::{
@@ -74,7 +74,7 @@ pub(crate) struct Sight {
 pub(crate) enum StoreOutcome {
     /// With whether the job has found them beside three members' words.
     Sealed(Result<(Vec<(u64, Hash)>, bool)>),
-    Uploaded(Result<Vec<(u64, Verdict)>>),
+    Uploaded(Result<Vec<(u64, Result<Verdict>)>>),
     /// With the id that was sought. There is nothing if the store lacks that.
     Synced(Option<StoreId>, Result<Option<Box<Synced>>>),
     /// With the epoch in which it began.
@@ -339,22 +339,23 @@ impl Keeper {
     fn handle_uploaded(
         &mut self,
         outlet: &mut Outlet,
-        result: Result<Vec<(u64, Verdict)>>,
+        result: Result<Vec<(u64, Result<Verdict>)>>,
         is_leading: bool,
     ) {
-        let is_further = result.iter().flatten().any(|(_, it)| *it == Verdict::Stored);
+        let is_further = result.iter().flatten().any(|(_, it)| *it == Ok(Verdict::Stored));
         let is_small = result.as_ref().is_ok_and(|it| it.len() <= FOLLOWERS_BATCH);
         let pause = match is_further {
             true if is_small && !is_leading => self.settings.sync() / FOLLOWERS_READS_PER_SYNC,
             true => Duration::ZERO,
             false => PAUSE,
         };
-        self.uploading.finish(outlet, result.clone().err(), pause);
+        let partial = result.iter().flatten().find_map(|(_, it)| it.as_ref().err());
+        self.uploading.finish(outlet, result.as_ref().err().or(partial).cloned(), pause);
         for (end, verdict) in result.into_iter().flatten() {
             match verdict {
-                Verdict::Stored => self.stored.insert(self.slots_of_pack(end)),
-                Verdict::NeedsBase => self.unreplayable = self.unreplayable.max(end),
-                Verdict::Lacking(_) => {}
+                Ok(Verdict::Stored) => self.stored.insert(self.slots_of_pack(end)),
+                Ok(Verdict::NeedsBase) => self.unreplayable = self.unreplayable.max(end),
+                Ok(Verdict::Lacking(_)) | Err(_) => {}
             }
         }
     }
@@ -366,7 +367,8 @@ impl Keeper {
     fn start_upload(&mut self, outlet: &mut Outlet, readable: u64, writable: u64) {
         self.uploading.is_busy = true;
         let (stored, bodies) = (self.stored.clone(), self.bodies.clone());
-        let upload = Upload { inspector: self.inspector(), stored, readable, writable, bodies };
+        let (inspector, step) = (self.inspector(), Step::of(&self.uploading));
+        let upload = Upload { inspector, stored, readable, writable, bodies, step };
         outlet.run(Lane::StoreFinal, move |_| StoreOutcome::Uploaded(upload.run()).into());
     }
 }

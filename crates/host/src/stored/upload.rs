@@ -8,7 +8,10 @@ use std::{
 use kedge_ledger::Hash;
 use kedge_store::{Heights, Spot, objects::Result};
 
-use super::inspector::{Inspector, Verdict};
+use super::{
+    chore::Chore,
+    inspector::{Inspector, Verdict},
+};
 
 /// One job takes so many packs of the newest, and as many again of the oldest.
 const STEP_PACKS: usize = 8;
@@ -26,18 +29,34 @@ pub(super) struct Upload {
     pub(super) writable: u64,
     /// The headers of the blocks that this member stored when they were sealed.
     pub(super) bodies: BTreeMap<u64, Hash>,
+    pub(super) step: Step,
+}
+
+/// How much a job takes from each end.
+pub(super) struct Step {
+    least_packs: usize,
+    most_packs: usize,
+    most_bytes: usize,
+}
+
+impl Step {
+    pub(super) fn of(chore: &Chore) -> Self {
+        let [least_packs, most_packs, most_bytes] =
+            [STEP_PACKS, MOST_PACKS, MOST_BYTES].map(|it| chore.share_of(it));
+        Self { least_packs, most_packs, most_bytes }
+    }
 }
 
 impl Upload {
     /// Gives the verdicts on some packs that were not known to be stored, each with its last slot.
-    pub(super) fn run(self) -> Result<Vec<(u64, Verdict)>> {
+    pub(super) fn run(self) -> Result<Vec<(u64, Result<Verdict>)>> {
         let (Inspector { shelf, history, .. }, due) = (&self.inspector, self.due());
         let known = due.iter().filter_map(|it| history.anchor_with(*it, *self.bodies.get(it)?));
         let anchors = Vec::from_iter(known.map(|it| shelf.anchor(&it)));
         if !anchors.is_empty() {
             shelf.objects.put_all(anchors)?;
         }
-        let verdicts = self.inspector.secure(&due, self.writable)?;
+        let verdicts = self.inspector.secure_each(&due, self.writable)?;
         Ok(due.into_iter().zip(verdicts).collect())
     }
 
@@ -58,14 +77,15 @@ impl Upload {
 
     /// As many of `slots` as one job takes.
     fn step_of(&self, slots: impl Iterator<Item = u64>) -> Vec<u64> {
-        let mut slots = Vec::from_iter(slots.take(MOST_PACKS));
-        if slots.len() > STEP_PACKS {
-            let fitting = slots.iter().scan(MOST_BYTES, |room, &slot| {
+        let Step { least_packs, most_packs, most_bytes } = self.step;
+        let mut slots = Vec::from_iter(slots.take(most_packs));
+        if slots.len() > least_packs {
+            let fitting = slots.iter().scan(most_bytes, |room, &slot| {
                 let part = self.inspector.history.part(Spot::start_of(slot))?;
                 *room = room.checked_sub(part.bytes.len())?;
                 part.is_last.then_some(())
             });
-            slots.truncate(fitting.count().max(STEP_PACKS));
+            slots.truncate(fitting.count().max(least_packs));
         }
         slots
     }

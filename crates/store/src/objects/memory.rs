@@ -26,7 +26,12 @@ pub enum Weather {
     Full,
     /// No listing finds anything, as through an endpoint that has the bucket's name.
     Unlisted,
+    /// A call that has many objects fails, as if they had shared a slow link and timed out.
+    Crowded,
 }
+
+/// The most objects of a call that does not fail while the store is [crowded](Weather::Crowded).
+const MOST_IN_A_CROWD: usize = 8;
 
 /// Its clones share their objects.
 #[derive(Clone, Default)]
@@ -86,6 +91,14 @@ fn down() -> ObjectError {
 }
 
 impl Inner {
+    fn ensure_room_for(&self, objects: usize) -> Result<()> {
+        if self.weather == Weather::Crowded && objects > MOST_IN_A_CROWD {
+            Err(down())
+        } else {
+            Ok(())
+        }
+    }
+
     fn get(&self, Want { name, range }: &Want) -> Result<Vec<u8>> {
         let found = self.objects.get(name).filter(|_| self.weather != Weather::Empty);
         let all = found.ok_or_else(|| ObjectError::Missing(name.clone()))?;
@@ -102,12 +115,16 @@ impl Inner {
 
 impl Objects for MemoryObjects {
     fn get_all(&self, wants: &[Want]) -> Vec<Result<Vec<u8>>> {
-        let found = self.call(|inner| Ok(wants.iter().map(|want| inner.get(want)).collect()));
+        let found = self.call(|inner| {
+            inner.ensure_room_for(wants.len())?;
+            Ok(wants.iter().map(|want| inner.get(want)).collect())
+        });
         found.unwrap_or_else(|error| vec![Err(error); wants.len()])
     }
 
     fn put_all(&self, objects: Vec<(String, Vec<u8>)>) -> Result<()> {
         self.call(|inner| {
+            inner.ensure_room_for(objects.len())?;
             if inner.weather == Weather::Full {
                 return Err(ObjectError::Unavailable("it is full".into()));
             }

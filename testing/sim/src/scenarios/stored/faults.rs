@@ -20,6 +20,24 @@ impl Run {
 }
 
 #[test]
+fn a_backlog_reaches_a_store_whose_link_takes_only_a_little_at_a_time() -> Check {
+    let mut run = deposits::settled(deposits::keeping_all())?;
+    run.objects().set_weather(Weather::Down);
+    run.write_lines(20)?;
+    run.await_all_final()?;
+    run.objects().set_weather(Weather::Crowded);
+    run.run_for(seconds(60))?;
+    for node in committee(0).members() {
+        assert_eq!(run.counter(node, Counter::BlocksNotStored), 0, "{node}");
+    }
+    for node in Committee::Main.members() {
+        assert_eq!(run.files(node, "spool-"), 0, "{node}");
+    }
+    run.objects().set_weather(Weather::Fair);
+    run.finish()
+}
+
+#[test]
 fn payments_outlast_an_hour_without_the_store_and_it_then_catches_up() -> Check {
     let mut run = Run::evicted(20)?;
     let (usual, leader) = (run.time_to_finality()?, run.leader(committee(0))?);
