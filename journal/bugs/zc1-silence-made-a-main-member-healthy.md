@@ -20,4 +20,4 @@ A main member that starts while two colleagues are down votes and serves, but is
 
 ## Tests
 
-`a_main_member_on_a_slow_link_is_not_healthy_before_it_has_the_deposits`, `a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits`, `a_new_main_disk_is_not_healthy_while_two_colleagues_are_silent_and_says_which`, `main_members_that_are_slow_to_answer_leave_no_final_block_with_one_copy`, `a_rebuild_that_lacks_a_block_names_the_silent_main_member_that_may_keep_it`, `nodes_that_do_not_answer_do_not_show_that_there_is_no_store`
+`a_main_member_on_a_slow_link_is_not_healthy_before_it_has_the_deposits`, `a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits`, `a_main_member_that_starts_is_not_healthy_while_two_colleagues_are_silent_and_says_which`, `main_members_that_are_slow_to_answer_leave_no_final_block_with_one_copy`, `a_rebuild_that_lacks_a_block_names_the_silent_main_member_that_may_keep_it`, `nodes_that_do_not_answer_do_not_show_that_there_is_no_store`

@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use crate::checksum::Checksum;
-use crate::message::{Body, MAX_MESSAGE_BYTES, Message, RaftBody};
+use crate::log::Position;
+use crate::message::{Body, BootId, MAX_MESSAGE_BYTES, Message, RaftBody};
 use crate::term::Term;
 
 /// The most payloads that wait for their appends, and the most bytes of them besides the newest.
@@ -49,6 +50,12 @@ impl Message {
     /// The payloads of its entries, if it is an append.
     pub fn payloads(&self) -> impl Iterator<Item = &Bytes> {
         self.entries().iter().map(|(_, payload, _)| payload)
+    }
+
+    /// If it is an append: the boot that it is for, its term, and the position that its entries follow.
+    pub fn place_of_entries(&self) -> Option<(Option<BootId>, Term, Position)> {
+        let Body::Raft(term, RaftBody::Append { previous, .. }) = self.body else { return None };
+        Some((self.addressee, term, previous))
     }
 
     /// The same message, with each payload replaced by its hash.

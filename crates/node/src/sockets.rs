@@ -18,6 +18,7 @@ const REQUEST_BYTES: u32 = 72;
 const WQUEUE_OFFSET: usize = 76;
 const ATTRIBUTES_OFFSET: usize = 88;
 const TOTAL_RETRANS_OFFSET: usize = 100;
+const BYTES_ACKED_OFFSET: usize = 120;
 const DATA_SEGS_OUT_OFFSET: usize = 156;
 const DSACK_DUPS_OFFSET: usize = 216;
 
@@ -25,6 +26,12 @@ const DSACK_DUPS_OFFSET: usize = 216;
 ///
 /// `TCP_INFO` and `SIOCOUTQ` give the same figures, but only to unsafe code.
 pub(crate) struct Diagnostics(Socket);
+
+/// How much of what has been written to a connection the peer's machine has.
+pub(crate) struct Delivery {
+    pub(crate) acknowledged_bytes: u64,
+    pub(crate) unacknowledged_bytes: u32,
+}
 
 impl Diagnostics {
     pub(crate) fn open() -> Option<Self> {
@@ -37,21 +44,20 @@ impl Diagnostics {
 
     pub(crate) fn segments(&self, ends: [SocketAddr; 2]) -> Option<Segments> {
         let answer = self.ask(ends)?;
-        let mut attributes = answer.get(ATTRIBUTES_OFFSET..)?;
-        while short(attributes, 2)? != INET_DIAG_INFO {
-            attributes =
-                attributes.get(usize::from(short(attributes, 0)?).max(4).next_multiple_of(4)..)?;
-        }
-        let info = attributes.get(4..short(attributes, 0)?.into())?;
+        let info = tcp_info(&answer)?;
         let field = |at| word(info, at);
         // A retransmission that the peer reports as a duplicate replaced nothing that was lost.
         let lost = field(TOTAL_RETRANS_OFFSET)?.saturating_sub(field(DSACK_DUPS_OFFSET)?);
         Some(Segments { sent: field(DATA_SEGS_OUT_OFFSET)?, lost })
     }
 
-    /// How much has been written that the peer's machine has not acknowledged.
-    pub(crate) fn unacknowledged_bytes(&self, ends: [SocketAddr; 2]) -> Option<u32> {
-        word(&self.ask(ends)?, WQUEUE_OFFSET)
+    pub(crate) fn delivery(&self, ends: [SocketAddr; 2]) -> Option<Delivery> {
+        let answer = self.ask(ends)?;
+        let acknowledged = tcp_info(&answer)?.get(BYTES_ACKED_OFFSET..)?.first_chunk()?;
+        Some(Delivery {
+            acknowledged_bytes: u64::from_ne_bytes(*acknowledged),
+            unacknowledged_bytes: word(&answer, WQUEUE_OFFSET)?,
+        })
     }
 
     /// The kernel has queued its answer by the time that the request is sent, so this never waits.
@@ -62,6 +68,15 @@ impl Diagnostics {
         answer.truncate(length);
         (short(&answer, 4)? == SOCK_DIAG_BY_FAMILY).then_some(answer)
     }
+}
+
+fn tcp_info(answer: &[u8]) -> Option<&[u8]> {
+    let mut attributes = answer.get(ATTRIBUTES_OFFSET..)?;
+    while short(attributes, 2)? != INET_DIAG_INFO {
+        attributes =
+            attributes.get(usize::from(short(attributes, 0)?).max(4).next_multiple_of(4)..)?;
+    }
+    attributes.get(4..short(attributes, 0)?.into())
 }
 
 fn short(bytes: &[u8], at: usize) -> Option<u16> {

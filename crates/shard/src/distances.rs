@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{MAJORITY, SEATS, Seat, VerifierId};
 
-use crate::settings::millis;
+use crate::{Outflow, settings::millis};
 
 /// Round trips that differ by less than this count as equal, so that work is spread within a region.
 const GRAIN: Duration = millis(10);
@@ -27,6 +27,8 @@ pub struct Distances {
     pub verifiers: BTreeMap<VerifierId, VerifierLink>,
     /// The one that last said that it leads the main shard.
     pub main_leader: Option<VerifierId>,
+    /// Which links to verifiers are still carrying what they were given.
+    pub outflow: Outflow,
 }
 
 /// What pings have shown of one verifier.

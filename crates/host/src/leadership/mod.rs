@@ -278,7 +278,7 @@ impl Leadership {
         self.distances.colleagues[seat.index()] >= policy::WIDE.0
     }
 
-    /// As of the last round of pings.
+    /// Its round trips are as of the last round of pings.
     pub(crate) fn distances(&self) -> &Arc<Distances> {
         &self.distances
     }
@@ -294,6 +294,9 @@ impl Leadership {
         let (now, was_yielding, was_spared) =
             (outlet.now.moment, self.is_yielding(), self.is_spared);
         self.meter.note_stall(now, std::mem::take(&mut outlet.overslept));
+        for node in std::mem::take(&mut outlet.leaving) {
+            Arc::make_mut(&mut self.distances).outflow.handle_leaving(now, node);
+        }
         let is_out = committee.leader().is_none() || !health.is_serving;
         self.out_since = is_out.then(|| self.out_since.unwrap_or(now));
         self.follow_role(now, committee);
@@ -435,6 +438,7 @@ impl Leadership {
             to_main_leader: self.reports(now).map(|it| it.map(to_main).unwrap_or_default()),
             verifiers: self.surveys.verifiers.links(),
             main_leader: self.surveys.verifiers.main_leader,
+            outflow: self.distances.outflow.clone(),
         });
         let (reports, distances) = (self.reports(now), self.distances.colleagues);
         self.feeder =

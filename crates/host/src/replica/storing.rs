@@ -4,17 +4,23 @@
 use kedge_ledger::NodeId;
 use kedge_service::Status;
 use kedge_shard::Chain;
-use kedge_wire::{Deposit, Message, ToMain};
+use kedge_wire::{Deposit, Message, Needless, ToMain, ToShard};
 
 use super::Replica;
 use crate::{
-    effect::Outlet,
+    effect::{Effect, Outlet},
     stored::{Horizons, Sight, StoreOutcome},
 };
 
 impl Replica {
     /// Sends a shard's message. A candidate may wait for its block to be stored.
     pub(crate) fn send(&mut self, outlet: &mut Outlet, to: NodeId, message: Message) {
+        // A member tells itself too, once a block has its verdicts.
+        if let Message::Shard(ToShard::Proved(candidate)) = &message
+            && to == outlet.node
+        {
+            outlet.emit(Effect::Withdraw(Needless::Proofs(candidate.header.height())));
+        }
         match self.leadership.needs_copies() {
             Some(true) => self.keeper.gate.send(outlet, to, message),
             // A candidate is repeated, so one is dropped until it is known to need no gate.
@@ -23,8 +29,12 @@ impl Replica {
         }
     }
 
-    /// Stores the blocks that are not yet final, if this member leads.
+    /// Stores the blocks that are not yet final, if this member leads. Those that are need no proofs.
     pub(crate) fn store_sealed(&mut self, outlet: &mut Outlet, chain: &Chain) {
+        let anchored = chain.finality().height;
+        if std::mem::replace(&mut self.proved_through, anchored) < anchored {
+            outlet.emit(Effect::Withdraw(Needless::ProofsThrough(anchored)));
+        }
         if self.is_keeping() {
             let is_leading = self.is_storing();
             self.keeper.gate.set_distances(self.leadership.distances());

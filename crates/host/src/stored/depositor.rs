@@ -15,15 +15,16 @@ use bytes::Bytes;
 use kedge_committee::Moment;
 use kedge_ledger::{Block, Format, Hash, MAJORITY, NodeId, SEATS, Seat};
 use kedge_service::Counter;
-use kedge_shard::{Chain, Distances};
-use kedge_wire::{BlockPart, Deposit, Traffic};
+use kedge_shard::{Chain, Distances, Outflow};
+use kedge_wire::{BlockPart, Deposit, Needless, Traffic};
 
 use super::{StoreOutcome, hedging::Hedging, parts::split, shelf::body_of};
-use crate::{Lane, ObjectSettings, effect::Outlet, kind::Kind};
+use crate::{Effect, Lane, ObjectSettings, effect::Outlet, kind::Kind};
 
 /// How long a part waits for three copies, once it has been sent. After that, three answers will do.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// Three are asked at first. All are asked after this time, and again after each twice as long.
+/// Three are asked at first. All are asked after this time, and again after each twice as long, but
+/// none while the links still carry the part to enough of them.
 const FIRST_REPEAT: Duration = Duration::from_millis(500);
 const LONGEST_REPEAT: Duration = Duration::from_secs(4);
 /// A hedge goes to the three nearest, and to a fourth after this time.
@@ -65,6 +66,10 @@ struct Parcel {
     sent: Option<(Bytes, Moment)>,
     later_parts: VecDeque<Bytes>,
     repeat_at: Moment,
+    /// When each member was last sent it.
+    asked: BTreeMap<Seat, Moment>,
+    /// How long the first answer took.
+    quickest: Option<Duration>,
     /// Whether each member that has answered keeps that part.
     answers: BTreeMap<Seat, bool>,
     /// Whether fewer than three keep an earlier part.
@@ -189,7 +194,13 @@ impl Depositor {
     /// means, it is not sent again, nor at all if it is large.
     pub(super) fn advance(&mut self, outlet: &mut Outlet, safe: u64) {
         let now = outlet.now.moment;
-        self.under_way.retain(|it| !it.is_hedge || it.part.height.0 > safe);
+        self.under_way.retain(|it| {
+            let is_overtaken = it.is_hedge && it.part.height.0 <= safe;
+            if is_overtaken {
+                it.withdraw(outlet);
+            }
+            !is_overtaken
+        });
         // A later block vouches for all before it, so it cannot outlast one that has failed.
         let has_failed = |it: &Parcel| it.is_hedge && it.is_answered(now) && it.copies() < MAJORITY;
         if let Some(first) = self.under_way.iter().position(has_failed) {
@@ -218,6 +229,9 @@ impl Depositor {
             }
             let is_short = parcel.is_over(now) && (parcel.is_short || parcel.copies() < MAJORITY);
             outlet.counters.add(Counter::DepositsFailed, is_short.into());
+            if !is_short {
+                parcel.withdraw(outlet);
+            }
         }
         // Later blocks cannot be final before the first, so only that one looks for room.
         if let Some(first) = self.under_way.front_mut().filter(|it| it.is_due(now))
@@ -226,13 +240,13 @@ impl Depositor {
         {
             first.was_refused = true;
             first.answers.clear();
+            first.asked.clear();
         }
         for parcel in self.under_way.iter_mut().filter(|it| it.is_due(now)) {
             if !parcel.is_answered(now) {
-                let silent = Seat::ALL.into_iter().filter(|it| !parcel.answers.contains_key(it));
-                let silent = Vec::from_iter(silent);
-                self.unhelpful.extend(&silent);
-                parcel.send(outlet, &silent);
+                let late = parcel.late(now, &self.distances.outflow);
+                self.unhelpful.extend(&late);
+                parcel.send(outlet, &late);
             }
         }
     }
@@ -249,10 +263,11 @@ impl Depositor {
         }
     }
 
-    pub(super) fn handle_answer(&mut self, from: NodeId, answer: &Deposit) {
+    pub(super) fn handle_answer(&mut self, now: Moment, from: NodeId, answer: &Deposit) {
         let (NodeId::Main(from), Some((part, is_kept))) = (from, answer.answered()) else { return };
         if let Some(parcel) = self.under_way.iter_mut().find(|it| it.part == part) {
             *parcel.answers.entry(from).or_default() |= is_kept;
+            parcel.quickest = parcel.quickest.or(parcel.sent.as_ref().map(|it| now.since(it.1)));
         }
         if is_kept {
             self.unhelpful.remove(&from);
@@ -269,6 +284,8 @@ impl Depositor {
             sent: None,
             later_parts: VecDeque::new(),
             repeat_at: Moment::default(),
+            asked: BTreeMap::new(),
+            quickest: None,
             answers: BTreeMap::new(),
             is_short: false,
             was_refused: false,
@@ -298,6 +315,21 @@ impl Parcel {
     /// Whether it is time to send the present part again.
     fn is_due(&self, now: Moment) -> bool {
         self.sent.is_some() && now >= self.repeat_at
+    }
+
+    /// Whom to send the present part again, or for the first time.
+    fn late(&self, now: Moment, outflow: &Outflow) -> Vec<Seat> {
+        let is_receiving = |seat: &Seat| {
+            let until = |&at| outflow.excuses_until(NodeId::Main(*seat), at, self.quickest);
+            self.asked.get(seat).is_some_and(|at| now < until(at))
+        };
+        let silent = Seat::ALL.into_iter().filter(|it| !self.answers.contains_key(it));
+        let (receiving, late): (Vec<_>, Vec<_>) = silent.partition(is_receiving);
+        if self.copies().saturating_add(receiving.len()) >= MAJORITY { Vec::new() } else { late }
+    }
+
+    fn withdraw(&self, outlet: &mut Outlet) {
+        outlet.emit(Effect::Withdraw(Needless::Deposits(self.part.height)));
     }
 
     /// It takes three answers, however long those take. The other two members may be down.
@@ -332,7 +364,8 @@ impl Parcel {
         });
         self.spare = self.is_hedge.then(|| (outlet.now.moment + SPARE_AFTER, seats[MAJORITY]));
         self.sent = self.later_parts.pop_front().map(|object| (object, outlet.now.moment));
-        self.was_refused = false;
+        (self.was_refused, self.quickest) = (false, None);
+        self.asked.clear();
         self.answers.clear();
         self.send(outlet, &seats[..MAJORITY]);
     }
@@ -340,8 +373,10 @@ impl Parcel {
     fn send(&mut self, outlet: &mut Outlet, seats: &[Seat]) {
         let Some((object, since)) = &self.sent else { return };
         let now = outlet.now.moment;
-        self.repeat_at = now + now.since(*since).clamp(FIRST_REPEAT, LONGEST_REPEAT);
+        let longest = if seats.is_empty() { FIRST_REPEAT } else { LONGEST_REPEAT };
+        self.repeat_at = now + now.since(*since).clamp(FIRST_REPEAT, longest);
         for &seat in seats {
+            self.asked.insert(seat, now);
             outlet.send(NodeId::Main(seat), self.part.offer(object.clone()));
         }
     }

@@ -3,7 +3,12 @@
 //! It adds their anchors itself, since the main shard remembers only each shard's last few. Its
 //! [`Courier`] passes both on to the store, so a rebuild looks nowhere else.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kedge_anchor::Chain;
@@ -26,6 +31,8 @@ use crate::{Lane, effect::Outlet, job::Outcome};
 /// Blocks that come while so many, or so many bytes, wait for the disk are dropped. They are sent again.
 const MAX_QUEUED: usize = 4096;
 const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// So many parts that the disk has are remembered, and are not written again if they come again.
+const MAX_REMEMBERED: usize = 1024;
 /// A height that is this far beyond the last anchor is false, and must not have anchors added for ever.
 const MAX_AHEAD_BLOCKS: u64 = 4096;
 
@@ -45,6 +52,8 @@ pub(super) struct Depot {
     /// Whom to answer for those, and for the ones that are being written.
     askers: Vec<Asker>,
     writing: Option<Vec<Asker>>,
+    /// The last that were told that their parts are kept.
+    kept: VecDeque<Asker>,
     accounts: BTreeMap<ShardId, Account>,
     /// The main block up to which anchors have been looked for, since the last deposit.
     searched: Option<MainHeight>,
@@ -94,6 +103,7 @@ impl Depot {
             queued: Vec::new(),
             askers: Vec::new(),
             writing: None,
+            kept: VecDeque::new(),
             accounts: BTreeMap::new(),
             searched: None,
         })
@@ -131,6 +141,9 @@ impl Depot {
 
     fn handle_block(&mut self, outlet: &mut Outlet, asker: Asker, object: Bytes) {
         let (from @ NodeId::Shard(shard, _), part) = asker else { return };
+        if self.kept.contains(&asker) {
+            return outlet.send(from, part.answer(true));
+        }
         // A refusal can let the block become final with fewer copies, so none is made on a guess.
         let Some(spare_bytes) = self.spare_bytes else { return };
         let queued_bytes: usize = self.queued.iter().map(|(_, bytes)| bytes.len()).sum();
@@ -206,7 +219,9 @@ impl Depot {
                 let is_kept = outlet.unless_full(result).is_some();
                 for (asker, part) in self.writing.take().into_iter().flatten() {
                     outlet.send(asker, part.answer(is_kept));
+                    self.kept.extend(is_kept.then_some((asker, part)));
                 }
+                self.kept.drain(..self.kept.len().saturating_sub(MAX_REMEMBERED));
             }
             DepotOutcome::Served(seat, it) => self.comparison.handle_served(outlet, seat, it),
             DepotOutcome::Copied(seat, inventory, result) => {
@@ -214,6 +229,7 @@ impl Depot {
             }
             DepotOutcome::Scrubbed(read) => {
                 if self.scrub.handle_scrubbed(outlet, read) {
+                    self.kept.clear();
                     self.comparison.begin_again();
                 }
             }

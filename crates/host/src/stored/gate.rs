@@ -23,6 +23,8 @@ pub(crate) struct Gate {
     secured: u64,
     /// The same by the leader's word, which the next leader takes back.
     told: u64,
+    /// The most that any leader has said.
+    most_told: u64,
     /// The newest block whose candidate has waited for longer than a leader should take.
     overdue: u64,
     /// Each with its block, and when it is overdue.
@@ -31,8 +33,8 @@ pub(crate) struct Gate {
 
 impl Gate {
     pub(super) fn new(kind: Kind, settings: &ObjectSettings) -> Self {
-        let (secured, told, overdue, held) = Default::default();
-        Self { depositor: Depositor::new(kind, settings), secured, told, overdue, held }
+        let (secured, told, most_told, overdue, held) = Default::default();
+        Self { depositor: Depositor::new(kind, settings), secured, told, most_told, overdue, held }
     }
 
     pub(crate) fn set_distances(&mut self, distances: &Arc<Distances>) {
@@ -97,6 +99,12 @@ impl Gate {
     }
 
     fn release(&mut self, outlet: &mut Outlet, safe: u64) {
+        // A leader that gets on is only behind, and the same blocks from four more would keep it so.
+        if self.told > self.most_told {
+            self.most_told = self.told;
+            let overdue_at = outlet.now.moment + self.depositor.longest_wait();
+            self.held.iter_mut().for_each(|it| it.1 = overdue_at);
+        }
         let late = self.held.iter().filter(|it| it.0 > safe && it.1 <= outlet.now.moment);
         self.overdue = late.map(|it| it.0).fold(self.overdue, u64::max);
         for (height, overdue_at, to, message) in std::mem::take(&mut self.held) {

@@ -14,13 +14,12 @@ use std::{
 use futures_util::future::select_all;
 use kedge_host::Event;
 use kedge_ledger::{Generation, Level, NodeId};
-use kedge_wire::{Message, Rope, Traffic};
-use parking_lot::Mutex;
+use kedge_wire::{Label, Message, Needless, Rope, Traffic};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
     runtime::Handle,
-    sync::{mpsc, watch},
+    sync::{Notify, mpsc, watch},
     task,
     time::{Instant, sleep, sleep_until, timeout},
 };
@@ -33,7 +32,8 @@ use super::{
         tune, write_frame, write_switch,
     },
     error::LinkError,
-    underway::Underway,
+    leaving,
+    underway::{Ticket, Underway},
 };
 
 /// The pause between dials starts here, and doubles.
@@ -47,22 +47,28 @@ const STANDBY_PAUSE: Duration = Duration::from_secs(10);
 const ATTEMPTS: u32 = 4;
 /// What a message is counted as beyond its encoding, so that tiny ones are bounded too.
 const QUEUED_BYTES: u64 = size_of::<Queued>() as u64;
-
-/// A connection's local and remote addresses, while it is up.
-type Ends = Arc<Mutex<Option<[SocketAddr; 2]>>>;
+/// A bulk socket holds little more than this that it has not sent, since that cannot be withdrawn.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 128 << 10;
 
 /// The core thread's end of a link. Dropping it ends the link.
 pub(super) struct Outbound {
     sender: mpsc::UnboundedSender<Queued>,
     queued_bytes: Arc<AtomicU64>,
     limit_bytes: u64,
-    ends: Ends,
+    underway: Arc<Underway>,
 }
 
 struct Queued {
-    message: Message,
+    content: Content,
     length_bytes: u32,
     since: Instant,
+}
+
+#[expect(clippy::large_enum_variant, reason = "a short message takes no allocation")]
+enum Content {
+    Short(Message),
+    Long(Ticket),
 }
 
 impl Outbound {
@@ -76,9 +82,10 @@ impl Outbound {
         let queued_bytes = Arc::<AtomicU64>::default();
         let limit_bytes = endpoint.settings.send_queue_bytes.get().into();
         let delay = endpoint.settings.added_delay(endpoint.node, peer);
-        let queue = Queue { receiver, first: None, bytes: queued_bytes.clone(), delay };
+        let underway = Arc::<Underway>::default();
+        let bytes = queued_bytes.clone();
+        let queue = Queue { receiver, first: None, bytes, underway: underway.clone(), delay };
         let caller = endpoint.caller(peer).subscribe();
-        let ends = Ends::default();
         let watches_colleague =
             traffic == Traffic::Consensus && endpoint.node.seat_of(peer).is_some();
         let link = Link {
@@ -89,11 +96,10 @@ impl Outbound {
             caller,
             suspect: None,
             queue,
-            ends: ends.clone(),
             complaint: None,
         };
         runtime.spawn(link.run());
-        Self { sender, queued_bytes, limit_bytes, ends }
+        Self { sender, queued_bytes, limit_bytes, underway }
     }
 
     /// Whether the peer has shaken hands, and the connection has not been found broken since.
@@ -102,7 +108,7 @@ impl Outbound {
     }
 
     pub(super) fn ends(&self) -> Option<[SocketAddr; 2]> {
-        *self.ends.lock()
+        self.underway.ends()
     }
 
     pub(super) fn queued_bytes(&self) -> u64 {
@@ -119,9 +125,22 @@ impl Outbound {
         if self.queued_bytes() >= self.limit_bytes {
             return false;
         }
+        let content = match Label::of(&message, length_bytes) {
+            None => Content::Short(message),
+            Some(label) => {
+                let Some(ticket) = self.underway.admit(label, message) else { return true };
+                Content::Long(ticket)
+            }
+        };
         self.queued_bytes.fetch_add(length_bytes + QUEUED_BYTES, Ordering::Relaxed);
-        let queued = Queued { message, length_bytes: length_bytes as u32, since: Instant::now() };
+        let queued = Queued { content, length_bytes: length_bytes as u32, since: Instant::now() };
         self.sender.send(queued).is_ok()
+    }
+
+    pub(super) fn withdraw(&self, needless: Needless) {
+        if self.queued_bytes() > 0 {
+            self.queued_bytes.fetch_sub(self.underway.withdraw(needless), Ordering::Relaxed);
+        }
     }
 }
 
@@ -130,6 +149,7 @@ struct Queue {
     receiver: mpsc::UnboundedReceiver<Queued>,
     first: Option<Queued>,
     bytes: Arc<AtomicU64>,
+    underway: Arc<Underway>,
     /// How long each message is held back, in a trial of wide links.
     delay: Duration,
 }
@@ -143,18 +163,33 @@ impl Queue {
         self.first.is_some()
     }
 
-    fn pop_if(&mut self, wanted: impl FnOnce(&Queued) -> bool) -> Option<Queued> {
-        if self.first.is_none() {
-            self.first = self.receiver.try_recv().ok();
+    /// The next message, with its length and when it was queued. It will be written behind `ahead_bytes`.
+    fn pop_if(
+        &mut self,
+        ahead_bytes: usize,
+        wanted: impl Fn(&Queued) -> bool,
+    ) -> Option<(Message, u32, Instant)> {
+        loop {
+            if self.first.is_none() {
+                self.first = self.receiver.try_recv().ok();
+            }
+            let Queued { content, length_bytes, since } = self.first.take_if(|it| wanted(it))?;
+            let message = match content {
+                Content::Short(message) => Some(message),
+                Content::Long(ticket) => self.underway.take(ticket, ahead_bytes as u64),
+            };
+            // One that was withdrawn has not been counted since.
+            let counted_bytes = if message.is_some() { length_bytes.into() } else { 0 };
+            self.bytes.fetch_sub(counted_bytes + QUEUED_BYTES, Ordering::Relaxed);
+            if let Some(message) = message {
+                return Some((message, length_bytes, since));
+            }
         }
-        let queued = self.first.take_if(|queued| wanted(queued))?;
-        self.bytes.fetch_sub(u64::from(queued.length_bytes) + QUEUED_BYTES, Ordering::Relaxed);
-        Some(queued)
     }
 
     fn drop_older_than(&mut self, age: Duration) {
         let now = Instant::now();
-        while self.pop_if(|queued| queued.since + age <= now).is_some() {}
+        while self.pop_if(0, |queued| queued.since + age <= now).is_some() {}
     }
 
     /// Writes messages as they come, until none has come for `idle`. Those that are
@@ -163,7 +198,7 @@ impl Queue {
         &mut self,
         mut stream: impl AsyncWrite + Unpin,
         endpoint: &Endpoint,
-        underway: &mut Underway,
+        writes: Option<&Notify>,
     ) -> Result<(), LinkError> {
         let mut shown = Level::BASE;
         let (idle, mut written_at) = (endpoint.settings.idle(), Instant::now());
@@ -189,12 +224,9 @@ impl Queue {
             let (mut frames, mut tail) = (Vec::new(), Rope::default());
             while frames.len() < STEP_BYTES
                 && tail.is_empty()
-                && let Some(Queued { message, length_bytes, since }) = self.pop_if(is_due)
+                && let Some((message, length_bytes, since)) = self.pop_if(frames.len(), is_due)
             {
                 written_at = since;
-                if !underway.admit(&message, length_bytes, since) {
-                    continue;
-                }
                 // The node was raised before its host made the message, so this is read after.
                 let level = endpoint.level.get();
                 write_switch(&mut frames, endpoint, level, &mut shown);
@@ -206,13 +238,14 @@ impl Queue {
             }
             tail.0.insert(0, frames.into());
             for step in tail.0.iter().flat_map(|part| part.chunks(STEP_BYTES)) {
+                writes.iter().for_each(|it| it.notify_one());
                 stream.write_all(step).await?;
+                self.underway.handle_written(step.len());
                 if step.len() == STEP_BYTES {
                     task::yield_now().await;
                 }
             }
             stream.flush().await?;
-            underway.handle_written();
             endpoint.sent_bytes.fetch_add(tail.len() as u64, Ordering::Relaxed);
         }
     }
@@ -230,7 +263,6 @@ struct Link {
     /// caller was a twin or a thief, whose calls must not keep cutting the link.
     suspect: Option<Instance>,
     queue: Queue,
-    ends: Ends,
     /// The last failure that was logged. It is not logged again.
     complaint: Option<String>,
 }
@@ -241,7 +273,7 @@ impl Link {
         while self.is_wanted().await {
             let began = Instant::now();
             let result = self.connect_and_send().await;
-            *self.ends.lock() = None;
+            self.queue.underway.set_ends(None);
             let Err(error) = result else { continue };
             self.report(&error).await;
 
@@ -277,7 +309,7 @@ impl Link {
         self.queue.drop_older_than(self.endpoint.settings.stall());
         let socket = stream.get_ref().0;
         let ends = [socket.local_addr()?, socket.peer_addr()?];
-        *self.ends.lock() = Some(ends);
+        self.queue.underway.set_ends(Some(ends));
         if self.complaint.take().is_some() {
             tracing::info!("the {:?} link to {} is up", self.traffic, self.peer);
         }
@@ -285,10 +317,10 @@ impl Link {
         let (reader, mut writer) = tokio::io::split(stream);
         let Self { endpoint, queue, watches_colleague, .. } = self;
         let endpoint = &**endpoint;
+        let (writes, is_bulk) = (Notify::new(), self.traffic == Traffic::Bulk);
         let write = async {
-            let mut underway = Underway::new(ends);
             loop {
-                queue.write_to(&mut writer, endpoint, &mut underway).await?;
+                queue.write_to(&mut writer, endpoint, is_bulk.then_some(&writes)).await?;
                 if queue.receiver.is_closed() || !(*watches_colleague || endpoint.stands_by()) {
                     return Ok(());
                 }
@@ -307,6 +339,7 @@ impl Link {
             Box::pin(endpoint.fence.cuts(self.peer, hello.generation)),
             Box::pin(endpoint.revocation(self.peer, certified)),
             Box::pin(restarted),
+            Box::pin(async { leaving::report(&writes, ends, &endpoint.inbox, self.peer).await }),
         ]);
         tokio::select! {
             biased;
@@ -333,6 +366,10 @@ impl Link {
         // TCP retransmits after 0.2, 0.6 and 1.4 seconds, and only then do its gaps grow long.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(stall * 3 / 2))?;
+        #[cfg(target_os = "linux")]
+        if self.traffic == Traffic::Bulk {
+            socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        }
 
         let greet = async {
             let name = self.endpoint.tls.name_of(self.peer);

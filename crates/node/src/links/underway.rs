@@ -1,110 +1,104 @@
-//! The large answers that a connection has yet to deliver, so that it carries none of them twice.
+//! The long messages that a link has yet to deliver, so that it carries none of them twice.
 //!
 //! An asker cannot tell a slow link from a dead peer, and must ask again. Only the sender can see
-//! that its last answer is still on the way. TCP delivers that one or breaks, so a copy adds nothing.
+//! that its last message is still on the way. TCP delivers that one or breaks, so a copy adds nothing.
 
-use std::{collections::VecDeque, net::SocketAddr};
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    sync::atomic::{AtomicU64, Ordering},
+};
 
-use kedge_committee::Position;
-use kedge_ledger::{HandOver, Sequence};
-use kedge_wire::{CatchUp, Message, Moving, ToShard};
-use tokio::time::Instant;
+use kedge_wire::{Label, Message, Needless};
+use parking_lot::Mutex;
 
 use crate::sockets::Diagnostics;
 
-/// Copies of a shorter answer are not worth a question to the kernel.
-const LARGE_BYTES: u32 = 16 << 10;
-/// How many answers are remembered. The oldest gives way, and can then be sent twice.
-const MAX_ANSWERS: usize = 64;
+/// How many that have left the queue are remembered. The oldest gives way, and can then be sent twice.
+const MAX_SENT: usize = 64;
 
-/// What an answer is about. Two with the same subject and length are copies.
-#[derive(PartialEq, Eq)]
-enum Subject {
-    Accounts { hand_over: HandOver, first: u32 },
-    Archive { first: u64, skipped: u32 },
-    Chunk { position: Position, index: u64 },
-    Receipts { first: Sequence },
-}
+/// Stands for a long message in its link's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Ticket(u64);
 
-impl Subject {
-    fn of(message: &Message) -> Option<Self> {
-        match message {
-            Message::Shard(ToShard::Moving(Moving::Accounts(parcels))) => {
-                let parcel = parcels.first()?;
-                Some(Self::Accounts { hand_over: parcel.hand_over, first: parcel.first })
-            }
-            Message::Shard(ToShard::Receipts(receipts)) => {
-                Some(Self::Receipts { first: receipts.bundles.first()?.claim.first })
-            }
-            &Message::CatchUp(CatchUp::Archive { first, skipped, .. }) => {
-                Some(Self::Archive { first, skipped })
-            }
-            &Message::CatchUp(CatchUp::Chunk { position, index, .. }) => {
-                Some(Self::Chunk { position, index })
-            }
-            _ => None,
-        }
-    }
-}
-
-struct Answer {
-    subject: Subject,
-    length_bytes: u32,
-    /// How many bytes the connection had taken with this.
-    end: u64,
-    /// When the socket took the last of it.
-    written_at: Option<Instant>,
-}
-
-/// It lasts as long as one connection, since what that had not delivered is lost with it.
+/// Both ends of a link's queue share it. A short message takes no lock.
+#[derive(Default)]
 pub(super) struct Underway {
-    ends: [SocketAddr; 2],
-    taken_bytes: u64,
-    answers: VecDeque<Answer>,
+    /// How much the link's sockets have taken.
+    written_bytes: AtomicU64,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The connection's local and remote addresses, while it is up.
+    ends: Option<[SocketAddr; 2]>,
+    issued: u64,
+    waiting: VecDeque<(Ticket, Label, Message)>,
+    /// Each with how much the sockets will have taken with it.
+    sent: VecDeque<(Label, u64)>,
 }
 
 impl Underway {
-    pub(super) fn new(ends: [SocketAddr; 2]) -> Self {
-        Self { ends, taken_bytes: 0, answers: VecDeque::new() }
+    pub(super) fn ends(&self) -> Option<[SocketAddr; 2]> {
+        self.state.lock().ends
     }
 
-    /// Whether `message` is to be written next. It is not if a copy was on the way at `queued_at`.
-    pub(super) fn admit(
-        &mut self,
-        message: &Message,
-        length_bytes: u32,
-        queued_at: Instant,
-    ) -> bool {
-        let end = self.taken_bytes + u64::from(length_bytes);
-        if length_bytes >= LARGE_BYTES
-            && let Some(subject) = Subject::of(message)
+    /// What an earlier connection had not delivered is lost with it.
+    pub(super) fn set_ends(&self, ends: Option<[SocketAddr; 2]>) {
+        let mut state = self.state.lock();
+        state.ends = ends;
+        state.sent.clear();
+    }
+
+    /// Keeps `message` for whoever brings the ticket, unless a copy is on its way.
+    pub(super) fn admit(&self, label: Label, message: Message) -> Option<Ticket> {
+        let mut state = self.state.lock();
+        let sent = state.sent.iter().rfind(|it| it.0 == label).zip(state.ends);
+        if state.waiting.iter().any(|it| it.1 == label)
+            || sent.is_some_and(|(&(_, end), ends)| self.is_undelivered(ends, end))
         {
-            let is_copy = |it: &&Answer| it.subject == subject && it.length_bytes == length_bytes;
-            if self.answers.iter().rfind(is_copy).is_some_and(|it| self.was_underway(it, queued_at))
-            {
-                return false;
-            }
-            if self.answers.len() == MAX_ANSWERS {
-                self.answers.pop_front();
-            }
-            self.answers.push_back(Answer { subject, length_bytes, end, written_at: None });
+            return None;
         }
-        self.taken_bytes = end;
-        true
+        state.issued += 1;
+        let ticket = Ticket(state.issued);
+        state.waiting.push_back((ticket, label, message));
+        Some(ticket)
     }
 
-    /// The socket has taken all that was admitted.
-    pub(super) fn handle_written(&mut self) {
-        for answer in self.answers.iter_mut().rev().take_while(|it| it.written_at.is_none()) {
-            answer.written_at = Some(Instant::now());
+    /// Gives the message, unless it has been withdrawn. It will be written behind `ahead_bytes`.
+    pub(super) fn take(&self, ticket: Ticket, ahead_bytes: u64) -> Option<Message> {
+        let mut state = self.state.lock();
+        let (_, label, message) = state.waiting.pop_front_if(|it| it.0 == ticket)?;
+        if state.sent.len() == MAX_SENT {
+            state.sent.pop_front();
         }
+        let end = self.written_bytes.load(Ordering::Relaxed) + ahead_bytes + label.length_bytes();
+        state.sent.push_back((label, end));
+        Some(message)
+    }
+
+    /// Drops those messages if they still wait, and tells how long they were together.
+    pub(super) fn withdraw(&self, needless: Needless) -> u64 {
+        let mut freed_bytes = 0;
+        self.state.lock().waiting.retain(|(_, label, _)| {
+            let is_needless = label.is_among(needless);
+            freed_bytes += if is_needless { label.length_bytes() } else { 0 };
+            !is_needless
+        });
+        freed_bytes
+    }
+
+    pub(super) fn handle_written(&self, length_bytes: usize) {
+        self.written_bytes.fetch_add(length_bytes as u64, Ordering::Relaxed);
     }
 
     /// Where the kernel cannot be asked, only what fits in the socket's buffer is sent twice.
-    fn was_underway(&self, answer: &Answer, at: Instant) -> bool {
-        let unacknowledged = || Diagnostics::open()?.unacknowledged_bytes(self.ends);
-        answer.written_at.is_none_or(|written_at| at < written_at)
-            || unacknowledged()
-                .is_some_and(|bytes| u64::from(bytes) > self.taken_bytes - answer.end)
+    fn is_undelivered(&self, ends: [SocketAddr; 2], end: u64) -> bool {
+        let Some(later_bytes) = self.written_bytes.load(Ordering::Relaxed).checked_sub(end) else {
+            return true;
+        };
+        let delivery = Diagnostics::open().and_then(|it| it.delivery(ends));
+        delivery.is_some_and(|it| u64::from(it.unacknowledged_bytes) > later_bytes)
     }
 }

@@ -62,7 +62,7 @@ impl Preloads {
         if self.segments.is_empty() || experience.is_cut_off(now) {
             return;
         }
-        if let Some((_, late, sending, best)) = self.first_late().filter(|it| now >= it.0)
+        if let Some((_, late, sending, best)) = self.first_late(experience).filter(|it| now >= it.0)
             && !context.machine.is_waking(now)
             && !experience.is_swamped()
         {
@@ -85,8 +85,8 @@ impl Preloads {
     }
 
     /// When a verifier will next be late.
-    pub(super) fn deadline(&self) -> Option<Moment> {
-        self.first_late().map(|it| it.0)
+    pub(super) fn deadline(&self, experience: &Experience) -> Option<Moment> {
+        self.first_late(experience).map(|it| it.0)
     }
 
     pub(super) fn handle_held(&mut self, now: Moment, verifier: VerifierId, digest: Digest) {
@@ -134,7 +134,10 @@ impl Preloads {
 
     /// When the first verifier is late, with what, and how long the other took for that. While both are
     /// slow, the cause may be this member's own link, which a third would only load further.
-    fn first_late(&self) -> Option<(Moment, VerifierId, &Sending, Duration)> {
+    fn first_late(
+        &self,
+        experience: &Experience,
+    ) -> Option<(Moment, VerifierId, &Sending, Duration)> {
         let may_replace = self.targets.len() < ACCEPTANCES + MAX_REPLACED;
         let all = self.targets.iter().filter(|(_, it)| may_replace && !it.is_replaced);
         let sent = all.flat_map(|(&verifier, it)| it.sent.iter().map(move |it| (verifier, it)));
@@ -143,8 +146,13 @@ impl Preloads {
         let late =
             sent.filter(|(_, (_, it))| it.took.is_none()).filter_map(|(to, (digest, it))| {
                 let best = self.targets.values().find_map(|other| other.sent.get(digest)?.took);
+                let excused_until = experience.distances.outflow.excuses_until(
+                    NodeId::of_verifier(to),
+                    it.due_at,
+                    best,
+                );
                 let best = best.or(are_silent.then_some(UNKNOWN_BEST))?;
-                Some((it.due_at + 2 * best + GRACE, to, it, best))
+                Some((excused_until.max(it.due_at + 2 * best + GRACE), to, it, best))
             });
         late.min_by_key(|it| it.0)
     }

@@ -204,7 +204,8 @@ impl Fleet {
                 Effect::Answer(_, Ok(Reply::Orders(_))) => self.tally.payments += 1,
                 Effect::Answer(RequestId(1..), Err(failure)) => bail!("{id} says: {failure}"),
                 Effect::Halt(halt) => bail!("{id} stops: {halt}"),
-                Effect::Answer(..) | Effect::Final(_) | Effect::Roster(_) => {}
+                Effect::Answer(..) | Effect::Final(_) | Effect::Roster(_) | Effect::Withdraw(_) => {
+                }
             }
         }
         Ok(())

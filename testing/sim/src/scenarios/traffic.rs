@@ -2,6 +2,7 @@
 //! when it fell due until it was credited.
 
 mod cold_start;
+mod congestion;
 mod delays;
 
 use std::{collections::VecDeque, time::Duration};

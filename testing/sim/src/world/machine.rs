@@ -46,6 +46,8 @@ pub(crate) struct Machine {
     pub(crate) is_disk_throttled: bool,
     /// Until when its log makes no progress, though the rest of its disk does.
     pub(crate) log_stalled_until: Time,
+    /// The same for other lanes.
+    pub(crate) stalled_until: BTreeMap<Lane, Time>,
     /// How many times longer a proof takes.
     pub(crate) processor_slowness: u32,
     /// How long a proof takes even so, in hundredths of its cost.
@@ -142,6 +144,7 @@ impl Machine {
             archive_delay: Duration::ZERO,
             is_disk_throttled: false,
             log_stalled_until: Time::ZERO,
+            stalled_until: BTreeMap::new(),
             processor_slowness: 1,
             proof_percent: 100,
             operation_times: Default::default(),
@@ -223,7 +226,8 @@ impl Machine {
     /// The earliest time at which a job that is handed out `now` can begin.
     pub(super) fn job_start(&self, now: Time, lane: Lane) -> Time {
         if lane != Lane::Log {
-            return now + self.archive_delay * u32::from(lane == Lane::Archive);
+            let start = now + self.archive_delay * u32::from(lane == Lane::Archive);
+            return self.stalled_until.get(&lane).map_or(start, |&until| start.max(until));
         }
         let phase = now.as_millis() as u64 % 100;
         let must_wait = self.is_disk_throttled && phase >= 30;

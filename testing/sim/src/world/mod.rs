@@ -9,6 +9,7 @@ mod committee;
 mod cue;
 mod machine;
 mod meddling;
+mod narrow;
 mod network;
 mod power;
 mod regions;
@@ -83,6 +84,8 @@ enum Due {
         to: NodeId,
         about: NodeId,
     },
+    /// The narrow links carry some more.
+    Carry,
     /// The first job of the lane takes effect. Its host hears of that a little later.
     Work(NodeId, Lane),
     Finish(NodeId, Lane, Done),
@@ -112,6 +115,7 @@ pub(super) struct World {
     pub(super) roster_evidence: Option<Arc<RosterEvidence>>,
     pub(super) machines: BTreeMap<NodeId, Machine>,
     pub(super) network: Network,
+    pub(super) narrow: narrow::NarrowLinks,
     pub(super) liars: Liars,
     pub(super) oracle: Oracle,
     pub(super) notices: VecDeque<Notice>,
@@ -159,6 +163,7 @@ impl World {
             overheard: Overheard::new(),
             machines,
             network: Network::new(plan, dice.split()),
+            narrow: narrow::NarrowLinks::default(),
             liars: Liars::new(genesis.clone(), &fixture, dice.split()),
             oracle: Oracle::new(&fixture, plan.settings.proof),
             notices: VecDeque::new(),
@@ -191,6 +196,7 @@ impl World {
             Some(Due::Wake(node)) => self.wake(node)?,
             Some(Due::Deliver { from, to, bytes }) => self.deliver(from, to, &bytes)?,
             Some(Due::Hint { to, about }) => self.tell(to, Event::LinkDown(about)),
+            Some(Due::Carry) => self.carry_backlogs(),
             Some(Due::Work(node, lane)) => self.work(node, lane)?,
             Some(Due::Finish(node, lane, done)) => {
                 if let Some(segment) = done.segment() {
@@ -382,6 +388,10 @@ impl World {
         }
         match effect {
             Effect::Send { to, message } => self.send(node, to, message),
+            Effect::Withdraw(needless) => {
+                self.narrow.withdraw(node, needless);
+                Ok(())
+            }
             Effect::Job(job) => {
                 let lane = job.lane();
                 if self.machine(node).queue_job(job) {
@@ -442,11 +452,8 @@ impl World {
             if let Some(at) = late {
                 self.agenda.add(at, Due::Deliver { from, to, bytes: bytes.clone() });
             }
-            if !is_carried {
-                continue;
-            }
-            for at in self.network.arrivals(self.now, (from, to), &message, &mut self.faults) {
-                self.agenda.add(at, Due::Deliver { from, to, bytes: bytes.clone() });
+            if is_carried {
+                self.transmit(from, to, message, bytes);
             }
         }
         Ok(())

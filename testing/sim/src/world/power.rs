@@ -136,8 +136,9 @@ impl World {
             Due::Wake(at) | Due::Restart(at) => at != node,
             Due::Work(at, _) | Due::MidProof(at) | Due::Finish(at, ..) => at != node,
             Due::Deliver { from, .. } => from != node || how == Stop::Crash,
-            Due::Hint { .. } => true,
+            Due::Hint { .. } | Due::Carry => true,
         });
+        self.narrow.reset(node);
         if how == Stop::Crash {
             self.nodes().into_iter().for_each(|other| self.hint(other, node));
         }

@@ -14,7 +14,7 @@ impl Keeper {
         if let Some(depot) = &mut self.depot {
             depot.handle_message(outlet, (from, deposit), self.store_id);
         } else {
-            self.gate.depositor.handle_answer(from, &deposit);
+            self.gate.depositor.handle_answer(outlet.now.moment, from, &deposit);
             self.witnesses.handle_answer(from, &deposit);
         }
     }

@@ -24,7 +24,8 @@ const GATHER_TIMEOUT: Duration = millis(400);
 /// A proof is stranded once a later one has its verdicts, and it has waited so many times as long as
 /// that did, and at least as long as a prover takes to try two more verifiers.
 const STRANDED: (u32, Duration) = (4, millis(500));
-/// It is stranded in any case once it has waited this much longer than two proofs would take.
+/// It is stranded in any case once it has waited this much longer than two proofs would take, and
+/// twice as long as each of the last few blocks did. If they all waited, another proof would wait too.
 const DAWDLING: Duration = millis(3000);
 /// For how long its gatherer is then passed over, unless a proof of its own gets verdicts.
 const PASSED_OVER: Duration = millis(300_000);
@@ -50,6 +51,8 @@ impl Turns {
             self.records[seat.index()].stranded_until = Moment::default();
         }
         let Some(submitted_at) = turn.submitted_by(seat) else { return };
+        self.verdict_waits.rotate_left(1);
+        self.verdict_waits[2] = context.now.since(submitted_at);
         let patience = (STRANDED.0 * context.now.since(submitted_at)).max(STRANDED.1);
         for turn in self.unproved.values_mut().filter(|turn| !turn.is_gatherer(seat)) {
             if let Some(at) = turn.submitted_at().filter(|&at| at < submitted_at) {
@@ -156,8 +159,9 @@ impl Turns {
         let now = context.now;
         let Some(turn) = self.unproved.values().next() else { return };
         let Some(complete_at) = turn.complete_at else { return };
+        let usual = self.verdict_waits.into_iter().min().unwrap_or_default();
         let is_stranded = turn.stranded_at.is_some_and(|at| now >= at)
-            || now.since(complete_at) >= 2 * turn.cost + DAWDLING;
+            || now.since(complete_at) >= (2 * turn.cost + DAWDLING).max(2 * usual);
         if !is_stranded || !self.threads(context).iter().any(Thread::is_free) {
             return;
         }

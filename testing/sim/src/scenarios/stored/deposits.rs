@@ -1,5 +1,6 @@
 //! No block becomes final while only its own committee has it.
 
+use kedge_host::Lane;
 use kedge_service::Gauges;
 
 use super::*;
@@ -249,4 +250,41 @@ fn a_block_that_main_members_refuse_is_final_once_the_store_is_back() -> Check {
     run.run_for(seconds(10))?;
     run.assert_no_alarm(committee(0));
     run.finish()
+}
+
+/// The one that has it may be the next to get a new disk.
+#[test]
+fn main_members_that_are_slow_to_answer_leave_no_final_block_with_one_copy() -> Check {
+    let mut run = settled(keeping_all())?;
+    run.objects().set_weather(Weather::Down);
+    let [_, slow @ ..] = Committee::Main.members();
+    let until = run.world.now + seconds(12);
+    for node in slow {
+        run.world.machine(node).stalled_until.insert(Lane::Spool, until);
+    }
+    run.write_lines(1)?;
+    run.await_all_final()?;
+    assert_eq!(run.count(Counter::DepositsFailed), 0);
+    Ok(())
+}
+
+/// Each is repeated, since its answer is late.
+#[test]
+fn a_main_member_writes_a_deposit_once_however_often_it_comes() -> Check {
+    let mut run = settled(keeping_all())?;
+    run.objects().set_weather(Weather::Down);
+    run.write_lines(1)?;
+    for node in committee(0).members() {
+        let ways = Committee::Main.members().map(|it| ((it, node), millis(1200)));
+        run.world.network.distances.extend(ways);
+    }
+    run.write_lines(2)?;
+    run.await_all_final()?;
+    for node in Committee::Main.members() {
+        let spool = kedge_store::Spool::open(run.world.machine(node).disk.shared()).unwrap();
+        let objects = spool.read_from((0, 0), usize::MAX, u64::MAX).unwrap().unwrap().objects;
+        let copies = |name: &String| objects.iter().filter(|it| it.0 == *name).count();
+        assert!(objects.iter().all(|(name, _)| copies(name) == 1), "{node}");
+    }
+    Ok(())
 }

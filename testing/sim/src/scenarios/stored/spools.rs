@@ -1,5 +1,6 @@
 //! Deposits outlast old and damaged main disks, and a block of any size is deposited.
 
+use kedge_host::Lane;
 use kedge_service::Gauges;
 
 use super::{
@@ -33,6 +34,66 @@ fn deposits_outlast_old_disks_for_all_main_members_in_turn() -> Check {
         run.calm()?;
     }
     run.assert_outlasts_its_shard()
+}
+
+/// Starts a main member without its deposits, once `hinder` has been told of it and its colleagues.
+fn assert_is_healthy_only_with_the_deposits(hinder: impl Fn(&mut Run, [NodeId; 5])) -> Check {
+    let mut run = settled(keeping_all())?;
+    let members @ [node, colleagues @ ..] = Committee::Main.members();
+    run.deposit_some()?;
+    run.world.stop(node, Stop::Crash)?;
+    let disk = &run.world.machine(node).disk;
+    for name in disk.list().unwrap().into_iter().filter(|it| it.starts_with("spool-")) {
+        disk.remove(&name).unwrap();
+    }
+    let least = colleagues.map(|it| run.deposited_bytes(it)).into_iter().min().unwrap();
+    hinder(&mut run, members);
+    run.world.start(node)?;
+    run.wait_for(|run| (!run.world.is_healthy(node)).then(|| "it is not healthy".to_owned()))?;
+    assert!(run.deposited_bytes(node) >= least, "{} of {least}", run.deposited_bytes(node));
+    Ok(())
+}
+
+impl Run {
+    /// What these read for their colleagues takes so long from now.
+    fn stall_serving(&mut self, nodes: &[NodeId], length: Duration) {
+        let until = self.world.now + length;
+        for &node in nodes {
+            self.world.machine(node).stalled_until.insert(Lane::Serve, until);
+        }
+    }
+}
+
+#[test]
+fn a_main_member_on_a_slow_link_is_not_healthy_before_it_has_the_deposits() -> Check {
+    assert_is_healthy_only_with_the_deposits(|run, [node, colleagues @ ..]| {
+        for colleague in colleagues {
+            let rate = run.deposited_bytes(colleague) / 10;
+            run.world.network.bulk_rates.insert((colleague, node), rate);
+        }
+    })
+}
+
+#[test]
+fn a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits() -> Check {
+    assert_is_healthy_only_with_the_deposits(|run, [_, colleagues @ ..]| {
+        run.stall_serving(&colleagues, seconds(25));
+    })
+}
+
+/// Those two and its own disk may have been the three that had a block.
+#[test]
+fn a_main_member_that_starts_is_not_healthy_while_two_colleagues_are_silent_and_says_which() -> Check
+{
+    let mut run = settled(keeping_all())?;
+    let [node, .., fourth, fifth] = Committee::Main.members();
+    run.stall_serving(&[fourth, fifth], seconds(40));
+    run.world.stop(node, Stop::Crash)?;
+    run.world.start(node)?;
+    run.run_for(seconds(30))?;
+    let waiting_for = run.world.status(node).unwrap().waiting_for.unwrap_or_default();
+    assert_eq!(waiting_for, "the blocks that main-3, main-4 keep for the object store");
+    run.finish()
 }
 
 #[test]
