@@ -1,6 +1,6 @@
 # K21. A program that ignores `rebuilds` takes a lost payment for final
 
-It is open, and no node can fix it while clients of 9ce1192c must go on working.
+It is open. Clients of 9ce1192c need no longer go on working, but [that alone gives no fix](../decisions/813-no-lease-for-a-shard.md#k21).
 
 ## How it showed
 

@@ -6,7 +6,9 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kedge_client::Client;
 use kedge_ledger::{Anchor, Clause, Grounds, Height, MAJORITY, NodeId, SEATS, Seat, ShardId};
-use kedge_node::{Assignment, Config, Rebuilder, begin_rebuild, file, finish_rebuild};
+use kedge_node::{
+    Assignment, Config, Rebuilder, announce_fence, begin_rebuild, file, finish_rebuild,
+};
 use kedge_service::{Gauges, Heard, Readiness, Reply, Request};
 use tokio::time::{Instant, sleep};
 
@@ -77,6 +79,12 @@ fn rebuild(
 
     let fenced = args.fence(ledger, members);
     fenced.context("the old committee may be fenced, and has no successor; run this again")?;
+    if let Err(error) = args.announce(ledger, members[0]) {
+        output::remark!(
+            "WARNING: an old member that cannot reach the main shard will go on answering, because \
+             the object store could not be told of the rebuild: {error:#}. Switch the old machines off."
+        );
+    }
     let finished = args.catch_up(ledger, &mut rebuilder).and_then(|()| {
         let configs = args.configs(ledger, members)?;
         let loss = args.loss(ledger, &rebuilder)?;
@@ -207,6 +215,12 @@ impl Args {
         }
         ledger.write_peers(&members)?;
         ledger.end_moves()
+    }
+
+    /// Tells the old members of the fence through the store.
+    fn announce(&self, ledger: &mut Ledger, member: NodeId) -> Result<()> {
+        let roster = self.office.run(ledger, async |it| Ok(it.client.roster().await?))?;
+        Ok(announce_fence(&self.config(ledger, member)?, self.shard, &roster)?)
     }
 
     fn loss(&self, ledger: &mut Ledger, rebuilder: &Rebuilder) -> Result<Clause> {
