@@ -41,6 +41,12 @@ pub enum Bulk {
 }
 
 impl Bulk {
+    /// Asks only for a shard's count of [rebuilds](CreditReport::rebuilds), since no range has changed after
+    /// that version.
+    pub const REBUILDS: Self = Self::Credits { since: u64::MAX, waits: false };
+    /// What a suspended member answers to that. It may have lost blocks that no count has yet.
+    pub const SUSPENDED: u32 = u32::MAX;
+
     /// Where to ask instead, if one of the receipts is not for `shard`.
     pub fn misdirected(&self, shard: ShardId) -> Option<Home> {
         let (Self::Arrivals(tickets) | Self::Watch { tickets, .. }) = self else { return None };

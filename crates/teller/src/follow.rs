@@ -33,7 +33,7 @@ pub(crate) struct Used {
     shard: ShardId,
     place: Place,
     pub(crate) outcome: Outcome,
-    is_final: bool,
+    pub(crate) is_final: bool,
     /// Which of the shard's committees it was found in. A rebuilt one gives its place to another.
     rebuilds: u32,
     /// Whether one of its tickets was delivered before it was seen to be final.

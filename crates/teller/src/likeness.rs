@@ -7,14 +7,14 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_ledger::{
-    AccountId, Amount, Digest, Key, KeyedRequest, Leg, OrderId, Reference, Spelling, Step,
-    Timestamp,
+    AccountId, Amount, Digest, Key, KeyedRequest, Leg, OrderId, Reference, ScopedKey, Spelling,
+    Step, Timestamp,
 };
 use kedge_service::{Executed, refund_claim};
 
 use crate::{
     Capture, Change, Failure, Keyed, Teller,
-    calls::ItemId,
+    calls::{Item, ItemId},
     fingerprint::Fingerprint,
     inquiry::Topic,
     kind::are_alike,
@@ -173,6 +173,25 @@ impl Likeness {
 }
 
 impl Teller {
+    /// Whether what a block has at a task's place can be the request that has used its key. A shard that
+    /// has lost blocks gives their places to others.
+    pub(crate) fn is_its_request(&mut self, id: ItemId, executed: Option<&Executed>) -> bool {
+        let key = self.calls.get(id).and_then(|it| it.key_to_be_read());
+        key.is_none_or(|key| executed.is_some_and(|it| it.request.keys().any(|it| it == key)))
+    }
+
+    /// Has a task's request asked for again. If its block was not final, that begins at its key.
+    pub(crate) fn seek_content_again(&mut self, id: ItemId) {
+        let Some(item) = self.calls.get(id) else { return };
+        let may_be_lost = item.used.as_ref().is_some_and(|it| !it.is_final && !it.is_whole);
+        let first = Topic::first_of(&item.work).filter(|_| item.key_to_be_read().is_some());
+        let Some(topic) = first.filter(|_| may_be_lost) else {
+            return self.retry(Topic::Content, id.into());
+        };
+        (item.used, item.debits) = (None, None);
+        self.retry(topic, id.into());
+    }
+
     /// Tells whether a task can go on with what was `executed`. If that is another request, the task
     /// is refused, once the answer `has_witness`.
     pub(crate) fn check_likeness(
@@ -217,6 +236,13 @@ impl Teller {
                 }
                 None => likeness.is_none_or(|it| it.admits(executed)),
             }
+    }
+}
+
+impl Item {
+    /// Its key, unless it reads a record, or a later stay of an entry. Those have none.
+    fn key_to_be_read(&self) -> Option<ScopedKey> {
+        self.work.key().filter(|_| self.used.as_ref().is_none_or(|it| it.journey.is_none()))
     }
 }
 

@@ -59,6 +59,9 @@ impl Teller {
         for &(laggard, _) in reports.iter().filter(|(_, it)| is_behind(it.seen)) {
             self.shard(seen.shard).ranking.demote(laggard);
         }
+        if are_comparable && reports.len() > 1 {
+            *self.inquiries.rebuilds.of(seen.shard) = seen.rebuilds;
+        }
         // A block is final if two say so.
         let mut heights = Vec::from_iter(reports.iter().map(|(_, it)| it.finality.height));
         heights.sort_unstable();

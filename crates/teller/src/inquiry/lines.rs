@@ -60,6 +60,8 @@ pub(crate) enum Topic {
     Recall,
     /// The record of a resent split's leg, while its block cannot be read.
     Debit,
+    /// How often it has lost blocks, before a procedure answers.
+    Rebuilds,
 }
 
 /// A task, or one of its legs, steps or keys.
@@ -136,6 +138,7 @@ impl Topic {
             Work::Ask(_, request) => match &**request {
                 Request::Probes(it) if it.needs_fresh_state() => Self::KeyProbes,
                 Request::Probes(_) => Self::Probes,
+                Request::Bulk(Bulk::Credits { .. }) => Self::Rebuilds,
                 _ => Self::Single,
             },
             Work::Run(_) => return None,
@@ -173,6 +176,7 @@ impl Topic {
             | Self::Accounts
             | Self::Names
             | Self::Holds
+            | Self::Rebuilds
             | Self::Arrivals
             | Self::Deliveries => (MAX_BULK, 32),
             Self::Content => (MAX_PLACES, 4),
@@ -186,7 +190,10 @@ impl Item {
     /// Whether it has not gone on without an answer.
     pub(crate) fn awaits(&self, topic: Topic) -> bool {
         match topic {
-            Topic::Content | Topic::Debit => !self.used.as_ref().is_some_and(|it| it.is_whole),
+            Topic::Content => {
+                self.used.as_ref().map_or(self.work.key().is_none(), |it| !it.is_whole)
+            }
+            Topic::Debit => self.debits.is_some() && self.awaits(Topic::Content),
             _ => true,
         }
     }
@@ -195,7 +202,7 @@ impl Item {
 impl Teller {
     /// Has `entry` asked about, at the shard that can answer.
     pub(crate) fn enqueue(&mut self, topic: Topic, entry: Entry) {
-        let Some(item) = self.calls.get(entry.item) else { return };
+        let Some(item) = self.calls.get(entry.item).filter(|it| it.awaits(topic)) else { return };
         item.since = self.now;
         let scope = item.work.key().map(|id| id.scope);
         let home = |bucket: BucketId| self.homes[bucket.index()];
@@ -205,7 +212,7 @@ impl Teller {
             Topic::Payees | Topic::Accounts | Topic::Names => {
                 item.account(entry.leg).map(|it| home(it.bucket()))
             }
-            Topic::Holds | Topic::Single | Topic::Probes | Topic::KeyProbes => {
+            Topic::Holds | Topic::Single | Topic::Probes | Topic::KeyProbes | Topic::Rebuilds => {
                 Some(item.work.shard(&self.homes))
             }
             Topic::Content | Topic::Debit => item.place().map(|(shard, _)| shard),
@@ -342,6 +349,7 @@ impl Teller {
             }
             Topic::Probes | Topic::KeyProbes => self.probes_of(&entries),
             Topic::Arrivals => Request::Bulk(Bulk::Arrivals(self.gather(&entries, Item::ticket))),
+            Topic::Rebuilds => Request::Bulk(Bulk::REBUILDS),
             Topic::Recall => Request::Delivery(self.gather(&entries, Item::ticket)[0]),
             Topic::Debit => Request::Query(Query::Taken(self.gather(&entries, Item::debit_id)[0])),
             Topic::Deliveries => return self.watch_deliveries(shard, entries),

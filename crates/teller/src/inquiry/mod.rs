@@ -54,6 +54,8 @@ pub(crate) struct InquiryId(u64);
 #[derive(Default)]
 pub(crate) struct Inquiries {
     lines: ByShard<Lines>,
+    /// Each shard's count of rebuilds, as two members last told.
+    pub(crate) rebuilds: ByShard<u32>,
     /// What rests after a setback, by the time at which it joins a line again.
     resting: BTreeMap<Time, Vec<(Topic, Entry)>>,
     open: FxHashMap<InquiryId, Box<Inquiry>>,
@@ -69,6 +71,8 @@ struct Inquiry {
     shard: ShardId,
     topic: Topic,
     entries: Vec<Entry>,
+    /// The shard's count of rebuilds when it began, if any procedure may go by its replies.
+    rebuilds: Option<u32>,
     request: Request,
     replies: Vec<(Seat, Reply)>,
     /// Whether it goes on until two members have given the same reply.
@@ -107,11 +111,15 @@ impl Teller {
         self.inquiries.count += 1;
         let (id, now) = (InquiryId(self.inquiries.count), self.now);
         let needs_witness = self.needs_witness(topic, &entries, &request);
+        let is_of_procedure = |it: &Entry| self.calls.parent_of(it.item).is_some();
+        let has_procedure = !self.procedures.is_empty() && entries.iter().any(is_of_procedure);
+        let rebuilds = has_procedure.then(|| *self.inquiries.rebuilds.of(shard));
         let inquiry = Inquiry {
             line,
             shard,
             topic,
             entries,
+            rebuilds,
             request,
             replies: Vec::new(),
             needs_witness,
@@ -181,6 +189,9 @@ impl Teller {
         took: Duration,
         response: Response,
     ) {
+        if let Some(Ok(reply)) = &response {
+            self.note_for_procedures(id, reply);
+        }
         let view = self.shards.of(shard);
         match response {
             Some(Ok(_)) => view.ranking.of(topic).note_reply(self.now, seat, took),
@@ -231,6 +242,16 @@ impl Teller {
             self.ask_next(id);
         } else if !self.settle(id) {
             self.ask_for_more(id);
+        }
+    }
+
+    fn note_for_procedures(&mut self, id: InquiryId, reply: &Reply) {
+        if let Some(it @ &Inquiry { shard, topic, rebuilds: Some(rebuilds), .. }) =
+            self.inquiries.open.get(&id).map(|it| &**it)
+            && fits(shard, &it.request, reply)
+        {
+            let entries = it.entries.clone();
+            self.note_basis((shard, rebuilds), (topic, &entries), reply);
         }
     }
 
@@ -311,10 +332,14 @@ impl Teller {
             let is_overdue = self.calls.get(entry.item).is_some_and(|item| {
                 item.work.is_write() && (is_silent || item.retries >= ARRIVAL_PATIENCE.1)
             });
+            // Those stand in for a block that cannot be read.
+            let has_debits = self.calls.get(entry.item).is_some_and(|it| it.debits.is_some());
             if topic == Topic::Arrivals && is_overdue {
                 self.handle_arrival(entry, Arrival::Pending);
             } else if topic.is_of_probes() {
                 self.end_probe(entry, None);
+            } else if topic == Topic::Content && !has_debits {
+                self.seek_content_again(entry.item);
             } else {
                 self.retry(topic, entry);
             }
@@ -357,6 +382,16 @@ impl Teller {
             ((_, Reply::Catalog(CatalogReply::Accounts(found))), _) if topic == Topic::Single => {
                 self.handle_asked_accounts(entries[0], found);
             }
+            ((_, reply), _) if topic == Topic::Rebuilds => {
+                if let Reply::Bulk(BulkReply::Credits(report)) = &reply
+                    && report.rebuilds != Bulk::SUSPENDED
+                {
+                    *self.inquiries.rebuilds.of(shard) = report.rebuilds;
+                }
+                for entry in entries {
+                    self.calls.end(entry.item, End::Reply(Box::new(reply.clone())));
+                }
+            }
             ((_, reply), _) if topic == Topic::Single => {
                 self.calls.end(entries[0].item, End::Reply(Box::new(reply)));
             }
@@ -392,7 +427,9 @@ impl Teller {
             ((_, Reply::Record(found)), _) => self.handle_recalled(entries[0], found),
             ((_, Reply::Requests(found)), _) => {
                 for (entry, executed) in entries.into_iter().zip(found) {
-                    if self.check_likeness(has_witness, entry.item, executed.as_ref()) {
+                    if !self.is_its_request(entry.item, executed.as_ref()) {
+                        self.seek_content_again(entry.item);
+                    } else if self.check_likeness(has_witness, entry.item, executed.as_ref()) {
                         self.handle_content(shard, entry.item, executed);
                     }
                 }
@@ -431,6 +468,7 @@ fn fits(shard: ShardId, request: &Request, reply: &Reply) -> bool {
             Request::Bulk(Bulk::Arrivals(asked)),
             Reply::Bulk(BulkReply::Progress { arrivals, .. }),
         ) => asked.len() == arrivals.len(),
+        (Request::Bulk(Bulk::Credits { .. }), Reply::Bulk(BulkReply::Credits(_))) => true,
         (Request::Probes(asked), Reply::Traces(found)) => asked.0.len() == found.0.len(),
         (Request::Query(Query::Requests { indexes, .. }), Reply::Requests(found)) => {
             indexes.len() == found.len()

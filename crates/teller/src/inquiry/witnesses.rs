@@ -1,7 +1,7 @@
 //! Reading history on two members' word, where it decides how much is paid.
 
 use kedge_ledger::{SEATS, Seat};
-use kedge_service::{Executed, Recorded, Reply, Request};
+use kedge_service::{BulkReply, Executed, Recorded, Reply, Request};
 
 use super::{Entry, Inquiry, InquiryId, Topic};
 use crate::{Event, Teller, task::Work};
@@ -28,7 +28,7 @@ impl Teller {
         match topic {
             Topic::Single => !matches!(request, Request::Catalog(_)),
             Topic::Content => entries.iter().any(is_decisive),
-            Topic::Debit | Topic::Probes | Topic::KeyProbes => true,
+            Topic::Debit | Topic::Probes | Topic::KeyProbes | Topic::Rebuilds => true,
             _ => false,
         }
     }
@@ -70,6 +70,9 @@ pub(super) fn agree(one: &Reply, other: &Reply) -> bool {
             one.iter().map(request).eq(other.iter().map(request))
         }
         (Reply::Catalog(one), Reply::Catalog(other)) => one == other,
+        (Reply::Bulk(BulkReply::Credits(one)), Reply::Bulk(BulkReply::Credits(other))) => {
+            one.rebuilds == other.rebuilds
+        }
         _ => false,
     }
 }

@@ -5,8 +5,10 @@
 //!
 //! A procedure can be cut off at any point, and any number can run for one key at once. So only one
 //! of its writes has the caller's key, and every other has a key that all tellers derive alike.
+//! The loop also begins one again if a shard loses blocks that it has [gone by](basis).
 
 mod accounts;
+mod basis;
 mod cancelling;
 mod desk;
 mod entries;
@@ -25,6 +27,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, Waker},
+    time::Duration,
 };
 
 use kedge_ledger::{Key, Seen, Timestamp};
@@ -39,6 +42,7 @@ pub use self::{
     refunds::{FoundLeg, LegId, MAX_REFUNDS, Refund, Refunds, Unrefundable},
 };
 use self::{
+    basis::Basis,
     desk::{Desk, Halt, Order},
     payee_keys::PayeesCall,
 };
@@ -81,14 +85,11 @@ pub(crate) struct Running {
     premise: Option<Seen>,
     /// Whom the captures among the steps of that call's write pay.
     captures: Vec<Payee>,
+    basis: Basis,
+    /// Its answer, while that call confirms its basis.
+    answer: Option<Box<Answer>>,
     /// Whether any of its writes has been executed, or may yet be.
     has_written: bool,
-}
-
-impl Running {
-    pub(crate) fn captures(&self) -> &[Payee] {
-        &self.captures
-    }
 }
 
 impl Keyed {
@@ -163,6 +164,16 @@ impl Task {
 
 impl Teller {
     pub(crate) fn start(&mut self, id: ItemId, wait_for: WaitFor, expires: Time) {
+        self.run(id, (wait_for, expires), Basis::default(), false);
+    }
+
+    fn run(
+        &mut self,
+        id: ItemId,
+        (wait_for, expires): (WaitFor, Time),
+        basis: Basis,
+        has_written: bool,
+    ) {
         let Some(Work::Run(procedure)) = self.calls.get(id).map(|item| &item.work) else { return };
         let desk = Desk::new(
             wait_for,
@@ -171,15 +182,29 @@ impl Teller {
             (self.wall_clock, self.level),
         );
         let (body, is_write) = ((procedure.start)(desk.clone()), procedure.is_write);
-        let (call, premise, captures) = (None, None, Vec::new());
+        let (call, premise, captures, answer) = Default::default();
         self.proceed(
             id,
-            Running { body, desk, is_write, expires, call, premise, captures, has_written: false },
+            Running {
+                body,
+                desk,
+                is_write,
+                expires,
+                call,
+                premise,
+                captures,
+                basis,
+                answer,
+                has_written,
+            },
         );
     }
 
     /// Whether a write that is signed as of `seen` would [outlast what it rests on](Desk::after).
-    pub(crate) fn lacks_its_premise(&self, id: ItemId, seen: Seen) -> bool {
+    pub(crate) fn lacks_its_premise(&mut self, id: ItemId, seen: Seen) -> bool {
+        if self.voids_its_basis(id, seen) {
+            return true;
+        }
         let premise = self.calls.parent_of(id).and_then(|it| self.procedures.get(&it)?.premise);
         premise.is_some_and(|block| !are_of_one_committee(block, seen))
     }
@@ -202,8 +227,19 @@ impl Teller {
     fn resume(&mut self, id: ItemId, answers: Answers) {
         let mut running = self.procedures.remove(&id).expect("it waits for its call");
         running.has_written |= answers.may_have_written();
-        running.desk.deliver(answers, self.now >= running.expires);
-        self.proceed(id, running);
+        let afresh = match running.answer.take() {
+            Some(answer) => match running.basis.review(answers) {
+                Ok(Some(basis)) => basis,
+                Ok(None) => return self.calls.end(id, End::Answer(answer)),
+                Err(why) => return self.calls.end(id, End::Answer(running.failure(why).into())),
+            },
+            None if running.basis.is_void => Basis::default(),
+            None => {
+                running.desk.deliver(answers, self.now >= running.expires);
+                return self.proceed(id, running);
+            }
+        };
+        self.run(id, (running.desk.wait_for, running.expires), afresh, running.has_written);
     }
 
     fn proceed(&mut self, id: ItemId, mut running: Running) {
@@ -212,26 +248,54 @@ impl Teller {
                 return self.proceed(id, running);
             }
             Poll::Pending => {
-                let Order { works, wait_for, patience, premise, captures } =
-                    running.desk.take_order();
-                let expires = running.expires.min(self.now.saturating_add(patience));
-                let call = self.calls.begin(works.len(), expires, Some(id));
-                for work in works {
-                    self.admit(call, work, (wait_for, expires), running.is_write);
-                }
-                self.procedures
-                    .insert(id, Running { call: Some(call), premise, captures, ..running });
-                return;
+                let order = running.desk.take_order();
+                running.basis.go_on();
+                let is_urgent = running.is_write;
+                return self.place(id, running, order, is_urgent);
             }
             Poll::Ready(Ok(answer)) => answer,
             Poll::Ready(Err(Halt::Unfinished(transfer))) => Answer::Unfinished(*transfer),
-            // A caller who is told of a refusal may take it that this call has had no effect.
-            Poll::Ready(Err(Halt::Failed(why))) if running.has_written && why.is_transient() => {
-                Answer::Failed(Failure::Unknown)
-            }
-            Poll::Ready(Err(Halt::Failed(why))) => Answer::Failed(why),
+            Poll::Ready(Err(Halt::Failed(why))) => running.failure(why),
         };
-        self.calls.end(id, End::Answer(Box::new(answer)));
+        let works =
+            if running.needs_basis(&answer) { running.basis.questions() } else { Vec::new() };
+        if works.is_empty() {
+            return self.calls.end(id, End::Answer(Box::new(answer)));
+        }
+        let (wait_for, patience) = (WaitFor::Acknowledged, Duration::MAX);
+        let order = Order { works, wait_for, patience, premise: None, captures: Vec::new() };
+        self.place(id, Running { answer: Some(Box::new(answer)), ..running }, order, true);
+    }
+
+    fn place(&mut self, id: ItemId, running: Running, order: Order, is_urgent: bool) {
+        let Order { works, wait_for, patience, premise, captures } = order;
+        let expires = running.expires.min(self.now.saturating_add(patience));
+        let call = self.calls.begin(works.len(), expires, Some(id));
+        for work in works {
+            self.admit(call, work, (wait_for, expires), is_urgent);
+        }
+        self.procedures.insert(id, Running { call: Some(call), premise, captures, ..running });
+    }
+}
+
+impl Running {
+    pub(crate) fn captures(&self) -> &[Payee] {
+        &self.captures
+    }
+
+    /// A caller who is told of a refusal may take it that this call has had no effect.
+    fn failure(&self, why: Failure) -> Answer {
+        Answer::Failed(if self.has_written && why.is_transient() { Failure::Unknown } else { why })
+    }
+
+    /// Whether `answer` is true only if all that was read fits together. The outcome of a write is not: it
+    /// was signed on that basis, and says itself whether it is final.
+    fn needs_basis(&self, answer: &Answer) -> bool {
+        match answer {
+            Answer::Failed(why) => !why.is_transient(),
+            Answer::Transfer(_) | Answer::Unfinished(_) => !self.is_write,
+            _ => !self.has_written,
+        }
     }
 }
 

@@ -311,7 +311,11 @@ impl FoundLeg {
         if self.debit.anchored.is_some() || !matches!(self.debit.record, Record::Paid(_)) {
             return Ok(());
         }
-        await_finality(desk, self.debit.into()).await
+        await_height_of(desk, self.debit).await?;
+        // The leg was found by an earlier task, so the loop cannot tell whether a loss has come between.
+        let found = desk.order(self.payment.id()).await?;
+        let gist = |it: &Recorded| (it.record, it.block(), it.time);
+        (gist(&found) == gist(&self.debit)).then_some(()).ok_or(Failure::Unavailable(None))
     }
 
     fn refunded_by(&self, refund: Transfer) -> Transfer {
@@ -351,11 +355,7 @@ impl Arrivals {
 async fn await_height_of(desk: &Desk, recorded: Recorded) -> Result<(), Failure> {
     let mut alone = Box::<Sighted>::from(recorded);
     alone.request = Some(None);
-    await_finality(desk, alone).await
-}
-
-async fn await_finality(desk: &Desk, record: Box<Sighted>) -> Result<(), Failure> {
-    match desk.until(WaitFor::Final).transfer(Work::ReadRecord(record)).await {
+    match desk.until(WaitFor::Final).transfer(Work::ReadRecord(alone)).await {
         Ok(_) => Ok(()),
         Err(Halt::Unfinished(_)) => Err(Failure::Unavailable(None)),
         Err(Halt::Failed(why)) => Err(why),
