@@ -4,7 +4,7 @@
 //! with `cargo test --workspace --test interop`.
 
 #[path = "../cli/common/mod.rs"]
-#[expect(dead_code, reason = "the other test program uses the rest")]
+#[expect(dead_code, unused_imports, reason = "the other test program uses the rest")]
 mod common;
 mod curl;
 #[path = "../cli/object_store/evicted.rs"]
