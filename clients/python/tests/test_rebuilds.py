@@ -98,6 +98,53 @@ def test_a_bill_gets_its_nonce_only_once_the_orders_below_it_are_final():
     assert client.transfer_for(bill).nonce == 1
 
 
+def repaid(back):
+    """A client whose payer has paid a bill to account 2, and has the money `back`. Also its records and writes."""
+    terms = {"payer": 1, "nonce": 0, "payee": 2, "amount": "3", "reference": b"rent".ljust(16, b"\0").hex()}
+    first = {"kind": "paid", "shard": 0, "place": "1.0", "time_us": 1, "anchored_height": 1, "transfer": terms}
+    returned = {"kind": "received", "delivery": "refunded", "transfer": terms}
+    released = {"kind": "paid", "transfer": terms | {"payer": 2, "payee": 1}}
+    second = {"shard": 0, "place": "2.0", "time_us": 2} | (released if back == "released" else returned)
+    records, writes = [first, second], []
+    role = {"terms": {"role": "hold"}} if back == "released" else {}
+
+    def reply(request):
+        path = request.url.path
+        if request.method == "POST":
+            writes.append(request)
+            return answer("credited", 3, is_final=True)
+        answers = READS | {
+            "/v1/accounts/1": READS["/v1/accounts/1"] | {"nonce": 1},
+            "/v1/accounts/2": READS["/v1/accounts/1"] | role,
+            "/v1/payments/2/0": {"state": "credited", "is_final": False, "hold_change": {"left": "0", "captures": []}},
+            "/v1/accounts/1/statement": {"lines": [{"record": it, "balance": "9"} for it in records]},
+            "/v1/shards/0/feed": {"records": records[1:]},
+        }
+        return httpx.Response(200, json=answers[path] | {"next": "3.0", "more": False})
+
+    return kedge.Client(CLUSTER, timeout=2, transport=httpx.MockTransport(reply)), records, writes
+
+
+@pytest.mark.parametrize("back", ["returned", "released"])
+def test_a_bill_is_sent_again_only_while_its_money_is_back_for_good(back):
+    client, records, writes = repaid(back)
+    bill = kedge.Transfer(payer=1, nonce=0, payee=2, amount=3, reference="rent")
+    with pytest.raises(kedge.ReadFailed, match="not final yet"):
+        client.transfer_for(bill)
+    records[1]["anchored_height"] = 2
+    saved = client.transfer_for(bill).model_dump_json()
+
+    def submit():
+        return client.submit(client.sign(KEY, kedge.Transfer.model_validate_json(saved)))
+
+    assert (submit()[0].state, len(writes)) == ("credited", 1)
+    # A signed loss takes final records too.
+    del records[1]
+    with pytest.raises(kedge.Unknown, match="has lost"):
+        submit()
+    assert len(writes) == 1
+
+
 def opening(results, exists):
     """A client whose openings get these `results` in turn, and which finds the account final or not."""
 

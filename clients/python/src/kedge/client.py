@@ -3,6 +3,7 @@
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import reduce
 from pathlib import Path
@@ -28,7 +29,8 @@ from .errors import (
     TooLate,
     Unknown,
 )
-from .model import Cancellation, Opening, Order, Payment, Stage, Transfer
+from .grounds import Grounds
+from .model import Cancellation, Opening, Order, Payment, Position, Stage, Transfer
 from .nodes import Call, Cluster, M, Nodes
 from .signing import Items, Key, Name
 
@@ -218,7 +220,11 @@ class Client:
             seen = [it for at, it in enumerate(submission.payments) if at not in unconfirmed]
             newest = {it.record.shard: it.record for it in seen if it.record and _can_be_lost(it)}
             for record in newest.values():
-                self._is_final(record, deadline)
+                self._is_final(record.position, deadline)
+            if unconfirmed or not _is_wait_over(submission.payments, "acknowledged"):
+                for order in submission.orders:
+                    if isinstance(order, Transfer) and order.rests_on:
+                        self._ensure_kept(order.rests_on, deadline)
 
         answers = self._nodes.answers(call, model.Payments, deadline, ensure_none_is_lost)
         try:
@@ -246,11 +252,16 @@ class Client:
             raise KedgeError(LOST, f"the ledger has lost the payment {order.payer}/{order.nonce}")
         return paid.model_copy(update={"replayed": True})
 
-    def _is_final(self, seen: model.Record, deadline: float) -> bool:
+    def _ensure_kept(self, seen: Position, deadline: float) -> None:
+        """Raises if a rebuild has lost a record. One that is pruned was never replaced."""
+        with suppress(Pruned):
+            self._is_final(seen, deadline)
+
+    def _is_final(self, seen: Position, deadline: float) -> bool:
         """Reads a record again at its own shard, and raises if a rebuild has lost it."""
         found = self._feed_from(seen, 1, deadline)
-        if not found or _position(found[0]) != _position(seen):
-            raise KedgeError(LOST, f"shard {seen.shard} has lost its record {seen.place}")
+        if not found or found[0].position != seen:
+            raise KedgeError(LOST, f"shard {seen[0]} has lost its record {seen[1]}")
         return found[0].anchored_height is not None
 
     def _may_be_cancellation(self, record: model.Record, deadline: float) -> bool:
@@ -258,16 +269,17 @@ class Client:
         if record.kind != "cancelled":
             return False
         try:
-            after = self._feed_from(record, LONGEST_REQUEST + 2, deadline)[1:]
+            after = self._feed_from(record.position, LONGEST_REQUEST + 2, deadline)[1:]
         except KedgeError:
             return True
         return not any((it.kind, it.records) == ("requested", at) for at, it in enumerate(after))
 
-    def _feed_from(self, first: model.Record, limit: int, deadline: float) -> list[model.Record]:
+    def _feed_from(self, first: Position, limit: int, deadline: float) -> list[model.Record]:
+        shard, place, _ = first
         # A restored ledger takes no bare place. The start of a ledger's id marks any of its cursors.
-        cursor = f"{first.place}@{self._identify(deadline)[:8].hex()}"
+        cursor = f"{place}@{self._identify(deadline)[:8].hex()}"
         query: dict[str, str | int] = {"from": cursor, "limit": limit, "level": WHOLE_LEVEL}
-        call = Call(f"shards/{first.shard}/feed", query=query)
+        call = Call(f"shards/{shard}/feed", query=query)
         return self._read(call, model.FeedPage, deadline - time.monotonic()).records
 
     def cancel(
@@ -291,7 +303,7 @@ class Client:
         try:
             won = self._write(Call(f"payments/{payer}/{nonce}/cancel", body), Payment, deadline)
             if wait_for == "final" and won.record and not won.is_final:
-                while not self._is_final(won.record, deadline):
+                while not self._is_final(won.record.position, deadline):
                     time.sleep(FOLLOW_PAUSE)
                 return won.model_copy(update={"is_final": True})
         except Refused as error:
@@ -359,7 +371,9 @@ class Client:
         It is the one in the payer's statement that has paid the reference, whatever its terms, or
         else `bill` with the payer's next nonce. Every order below that nonce has been seen, so of
         two callers, the one with the higher nonce has seen the other's. Ask again on `Conflict`.
-        It waits until those orders are final, since a rebuild could put others in their place.
+        It waits until those orders are final, and any return or release that it goes by, since a
+        rebuild could lose them. If a shard loses them all the same, `submit` sends no more, and
+        raises `Unknown` with the reason `lost`. Ask again then too.
         The result `is_bill`, so callers that get the same one are all told of its one payment.
 
         It reads the whole statement, with the client's `timeout` for each page. If some orders are
@@ -370,17 +384,22 @@ class Client:
             raise InvalidArgument("a bill needs a reference, to be known by")
         nonce, deadline = self.account(bill.payer).nonce, None
         while True:
-            records = self._kept_records(bill.payer)
-            paid, seen = find_payments(bill, records, self._is_hold, self._change_at)
-            chosen = paid[0].nonce if paid else nonce
-            if all(is_final for it, is_final in seen.items() if it < chosen):
-                break
+            try:
+                records = (grounds := Grounds(bill)).noting(self._kept_records(bill.payer))
+                paid, seen = find_payments(bill, records, self._is_hold, self._change_at)
+                went_by = grounds.of(paid[0].nonce if paid else nonce, is_made=bool(paid))
+                if all(it.is_final for it in went_by):
+                    break
+            except KedgeError as error:
+                if error.reason != LOST:
+                    raise
             deadline = deadline or self._deadline(None)
             if time.monotonic() + FINALITY_PAUSE > deadline:
-                raise ReadFailed("not_yet", f"an order of account {bill.payer} is not final yet")
+                raise ReadFailed("not_yet", f"a line of account {bill.payer} is not final yet")
             time.sleep(FINALITY_PAUSE)
             nonce = min(nonce, self.account(bill.payer).nonce)
-        as_bill = {"salt": None, "is_bill": True}
+        rests_on = went_by[-1].position if went_by else None
+        as_bill = {"salt": None, "is_bill": True, "rests_on": rests_on}
         if paid:
             return paid[0].model_copy(update=as_bill)
         if not all(it in seen for it in range(nonce)):
@@ -421,10 +440,16 @@ class Client:
         raise ReadFailed("unavailable", f"what became of the hold in {back.payer} cannot be read")
 
     def _kept_records(self, account: int) -> Iterator[model.Record]:
+        """It raises if a shard has lost one page's records by the time that it gives the next."""
         path, cursor = f"accounts/{account}/statement", BEGINNING
+        last: Position | None = None
         while True:
             try:
                 for page in self._pages(path, model.StatementPage, cursor, 1000, False, level=WHOLE_LEVEL):
+                    if page.lines:
+                        if last:
+                            self._ensure_kept(last, self._deadline(None))
+                        last = page.lines[-1].record.position
                     yield from (line.record for line in page.lines)
                 return
             except Pruned as pruned:
@@ -476,14 +501,10 @@ def _can_be_lost(payment: Payment) -> bool:
     return not payment.is_final and payment.state not in (*UNANSWERED, "not_kept")
 
 
-def _position(record: model.Record) -> tuple[int, str, int]:
-    return record.shard, record.place, record.time_us
-
-
 def _merge(old: Payment, new: Payment) -> Payment:
     if old.state in UNANSWERED:
         return new
-    if old.record and new.record and _position(old.record) != _position(new.record):
+    if old.record and new.record and old.record.position != new.record.position:
         return old if old.is_final else new  # A rebuild has lost one of them.
     # An answer that arrives later may have been given earlier.
     is_stale = any(old.is_wait_over(it) and not new.is_wait_over(it) for it in get_args(Stage))

@@ -86,7 +86,7 @@ class Key:
         """The body of a request that carries these items."""
         signature = self._key.sign(signing_bytes(ledger_id, name, items))
         return {
-            name: [item.model_dump(mode="json", exclude={"salt", "is_bill"}) for item in items],
+            name: [item.model_dump(mode="json", exclude={"salt", "is_bill", "rests_on"}) for item in items],
             "signer": self._public.hex(),
             "signature": signature.hex(),
         }
