@@ -48,7 +48,7 @@ def pay(_):
         check(n, teller.pay(1 + n % 999, 2000 + n % 998, 1, key=str(uuid.uuid4()), **wait))
 def pay_batch(first):
     numbers = range(first, first + 1000)
-    batch = [TransferRequest(1 + n % 999, [Leg(2000 + n % 998, 1)]) for n in numbers]
+    batch = [TransferRequest(1 + n % 999, [Leg(2000 + n % 998, 1)], key=str(uuid.uuid4())) for n in numbers]
     list(map(check, numbers, teller.pay_batch(batch, **wait)))
 began = time.monotonic()
 if mode == "asyncio":
@@ -213,6 +213,7 @@ def read_stream(rig: Rig, cursor: str, count: int) -> list[bytes]:
 def payouts(rig: Rig, _options: argparse.Namespace) -> None:
     """Files of 50,000 lines, beside batches of as many payments."""
     like = rig.time("batch", [batch(rig) for _ in range(100)], None, 8)
+    earlier: list[str] = []
     for payers in (1, 1000, FIRST_DRAWN - 1):
         file, lines = rig.folder / f"{payers}.csv", 50_000
         rows = [(1 + it % payers, rig.accounts(1)[0], 1 + it % 9, rig.key()) for it in range(lines)]
@@ -220,8 +221,10 @@ def payouts(rig: Rig, _options: argparse.Namespace) -> None:
             csv.writer(out).writerows([("payer", "payee", "amount", "reference"), *rows])
         for payer, payee, amount, _ in rows:
             rig.gains.update({payer: -amount, int(payee): amount})
+        flags = [f"--run={payers}", "--allow-equal-lines", *earlier]
+        earlier.append(f"--after={payers}")
         with rig.row(f"line of a payout file, {payers} payers", like) as cost:
-            results, cost.units = rig.run("pay", "--file", file), lines
+            results, cost.units = rig.run("pay", "--file", file, *flags), lines
         assert results.count("credited") == lines, results[:500]
 
 

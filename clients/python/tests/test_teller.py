@@ -13,15 +13,20 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from functools import partial
 
 import pytest
 from ledger import KEDGE, PATIENCE, ROOT, Ledger
 
 import kedge
 from kedge import Leg, TransferRequest
-from kedge.teller import wire
+from kedge.teller import entries, wire
 
 BALANCE = 2**55
+
+
+def new_key():
+    return str(uuid.uuid4())
 
 
 @pytest.fixture(scope="module")
@@ -97,8 +102,8 @@ def test_amounts_and_metadata_are_exact_and_read_back_in_every_way(teller):
     assert teller.transfer(paid.id).legs == paid.legs
     assert teller.find(11, key) is None
 
-    teller.pay(10, 11, 1)
-    teller.pay(10, 11, 1)
+    teller.pay(10, 11, 1, key=new_key())
+    teller.pay(10, 11, 1, key=new_key())
     pages = [teller.statement(11, limit=2)]
     while pages[-1].more:
         pages.append(teller.statement(11, pages[-1].next, limit=2))
@@ -112,9 +117,9 @@ def test_whatever_does_not_pay_raises_and_says_what_became_of_the_key(ledger, te
     declined = pickle.loads(pickle.dumps(declined))
     assert (declined.reason, declined.key, declined.transfer.leg) == ("insufficient_funds", "a", 0)
     past = datetime.now(UTC) - timedelta(days=1)
-    assert failure(kedge.Declined, teller.pay, 20, 21, 1, deadline=past).reason == "expired"
+    assert failure(kedge.Declined, teller.pay, 20, 21, 1, deadline=past, key=new_key()).reason == "expired"
     failure(kedge.KeyReused, teller.pay, 20, 21, 1, key="a")
-    failure(kedge.Returned, teller.pay, 20, 999_999, 1)
+    failure(kedge.Returned, teller.pay, 20, 999_999, 1, key=new_key())
     assert [teller.cancel(20, key).status for key in "ac"] == ["declined", "cancelled"]
     failure(kedge.Cancelled, teller.pay, 20, 21, 1, key="c")
     failure(kedge.Refused, teller.split, 20, [Leg(21, 1), Leg(999_999, 1)], key="d")
@@ -122,12 +127,12 @@ def test_whatever_does_not_pay_raises_and_says_what_became_of_the_key(ledger, te
     assert failure(kedge.TooLate, teller.cancel, 20, "d").transfer.id == paid.id
     failure(kedge.ReadFailed, teller.account, 999_999)
     with kedge.Teller(ledger.teller_url, "wrong") as stranger:
-        failure(kedge.Refused, stranger.pay, 20, 21, 1)
+        failure(kedge.Refused, stranger.pay, 20, 21, 1, key=new_key())
         failure(kedge.Unknown, stranger.cancel, 20, "d")
         failure(kedge.ReadFailed, stranger.find, 20, "d")
     assert failure(kedge.ReadFailed, stranger.account, 20).reason == "closed"
 
-    batch = [TransferRequest(20, [Leg(21, amount)]) for amount in (7, BALANCE)]
+    batch = [TransferRequest(20, [Leg(21, amount)], key=new_key()) for amount in (7, BALANCE)]
     for _ in range(2):
         error = pickle.loads(pickle.dumps(failure(kedge.BatchFailed, teller.pay_batch, batch)))
         assert (error.results[0].status, type(error.results[1])) == ("credited", kedge.Declined)
@@ -140,18 +145,38 @@ def test_a_mistaken_argument_pays_nothing(ledger, teller):
     mistakes += [{"payer": False}, {"deadline": datetime.now(UTC).replace(tzinfo=None)}]
     mistakes += [{"metadata": float("nan")}, {"metadata": {1}}, {"reference": 7}, {"timeout": 0}]
     for mistake in mistakes:
-        arguments = {"payer": 30, "payee": 31, "amount": 1} | mistake
+        arguments = {"payer": 30, "payee": 31, "amount": 1, "key": "good"} | mistake
         failure(kedge.InvalidArgument, teller.pay, **arguments)
-    failure(kedge.InvalidArgument, teller.pay_batch, [TransferRequest(30, [Leg(31, 1)])] * 1001)
+    failure(kedge.InvalidArgument, teller.pay_batch, [TransferRequest(30, [Leg(31, 1)], key=new_key())] * 1001)
     for url in ["localhost:7200", f"{ledger.teller_url}/v1", []]:
         failure(kedge.InvalidArgument, kedge.Teller, url, ledger.teller_token)
     assert gains(teller, 30) == [0]
 
 
+def test_no_call_pays_under_a_key_that_its_caller_could_not_give_again(teller):
+    side = kedge.Side(32, 33, 1, None)
+    calls = [
+        partial(teller.pay, 32, 33, 1),
+        partial(teller.split, 32, [Leg(33, 1)]),
+        partial(teller.sweep, 32, 33),
+        partial(teller.exchange, sell=side, buy=side),
+        partial(teller.entry, [entries.Pay(32, 33, 1)]),
+        partial(teller.place_hold, 32, 33, 1),
+        partial(teller.capture, "32-4128-0", 1),
+        partial(teller.refund, "33-0", 1),
+        lambda **key: teller.pay_batch([TransferRequest(32, [Leg(33, 1)], **key)]),
+    ]
+    for call in calls:
+        with pytest.raises(TypeError, match="key"):
+            call()
+        failure(kedge.InvalidArgument, call, key=None)
+    assert gains(teller, 32) == [0]
+
+
 def test_lost_and_garbled_answers_are_retried_with_the_same_key(teller, faults):
     faults += [lose_answer, lambda *_: wire.Response(502, b"<h1>Bad gateway</h1>")]
     faults += [lambda *_: wire.Response(200, b'{"transfers": []}')]
-    assert teller.pay(40, 41, 5).status == "credited"
+    assert teller.pay(40, 41, 5, key=new_key()).status == "credited"
     assert (faults, gains(teller, 41)) == ([], [5])
 
 
@@ -161,7 +186,7 @@ def test_a_refusal_after_a_lost_answer_is_unknown_and_the_errors_key_settles_it(
         return send(request)
 
     faults += [lose_answer, drop_token]
-    error = failure(kedge.Unknown, teller.pay, 42, 43, 5)
+    error = failure(kedge.Unknown, teller.pay, 42, 43, 5, key=new_key())
     assert error.key in str(error)
     teller.pay(42, 43, 5, key=error.key)
     assert gains(teller, 43) == [5]
@@ -180,10 +205,10 @@ def test_a_frozen_teller_leaves_the_key_in_the_error_even_of_a_cancelled_task(le
     async def pay(url):
         async with kedge.AsyncTeller(url, ledger.teller_token) as client:
             with pytest.raises(kedge.Unknown) as unknown:
-                await client.pay(46, 47, 5, timeout=0.1)
+                await client.pay(46, 47, 5, timeout=0.1, key=new_key())
             with pytest.raises(TimeoutError) as ended:
                 async with asyncio.timeout(0.1):
-                    await client.pay(46, 47, 7)
+                    await client.pay(46, 47, 7, key=new_key())
         return unknown.value.key, ended.value.__cause__.__notes__[0].split("'")[1]
 
     with another_teller(ledger.folder / "teller") as frozen:
@@ -198,15 +223,15 @@ def test_a_frozen_teller_leaves_the_key_in_the_error_even_of_a_cancelled_task(le
 
 def test_each_payment_is_made_once_while_tellers_are_killed_under_load(ledger, teller):
     def batch(payer):
-        return [TransferRequest(payer, [Leg(52, 1)]) for _ in range(9)]
+        return [TransferRequest(payer, [Leg(52, 1)], key=new_key()) for _ in range(9)]
 
     def work_blocking(client):
-        return [it for _ in range(8) for it in (client.pay(50, 52, 1), *client.pay_batch(batch(50)))]
+        return [it for _ in range(8) for it in (client.pay(50, 52, 1, key=new_key()), *client.pay_batch(batch(50)))]
 
     async def work(client, doomed):
         made = []
         for turn in range(8):
-            made += [await client.pay(51, 52, 1), *await client.pay_batch(batch(51))]
+            made += [await client.pay(51, 52, 1, key=new_key()), *await client.pay_batch(batch(51))]
             if doomed and turn % 2 == 0:
                 doomed.pop(0).kill()
         return made
@@ -227,7 +252,7 @@ def test_each_payment_is_made_once_while_tellers_are_killed_under_load(ledger, t
 
 def test_forked_processes_each_get_their_own_answers(teller):
     def pay(payer):
-        assert all(teller.pay(payer, 60, 1).payer == payer for _ in range(5))
+        assert all(teller.pay(payer, 60, 1, key=new_key()).payer == payer for _ in range(5))
 
     teller.account(60)
     fork = multiprocessing.get_context("fork")

@@ -18,8 +18,8 @@ export interface Leg {
 
 /** What every write can have. */
 export interface Terms {
-  /** The payer uses each key once. With none, each call is a write of its own. */
-  key?: string;
+  /** The payer uses each key once. Make it from your own record, so that a process that takes over sends the same. */
+  key: string;
   /** Any JSON of up to 1,024 bytes, whose numbers are integers. */
   metadata?: unknown;
   /** After this time by the shard's clock, the write is declined. A retry must repeat it. */
@@ -102,7 +102,7 @@ export interface AccountRequest extends Pick<Settings, "remoteDebits"> {
   metadata?: unknown;
 }
 
-export interface AccountUpdate extends Settings, Terms {
+export interface AccountUpdate extends Settings, Partial<Terms> {
   frozen?: boolean;
   closed?: boolean;
   owner?: string;

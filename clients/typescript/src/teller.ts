@@ -67,19 +67,19 @@ export class Teller {
     this.#tellers = { urls: bases, headers, wire: fetch ? fetchWire(fetch) : nodeWire(bases), timeoutMs, preferred: 0 };
   }
 
-  /** Pays one payee or a split, or throws. The error has the key, which this makes if none is given. */
+  /** Pays one payee or a split, or throws. */
   async pay(request: TransferRequest, options: WriteOptions = {}): Promise<Transfer> {
-    const { key = randomUUID() } = request;
+    const { key } = request;
     const outcome = new Outcome<Transfer>(checkName(key));
     await this.#payAll([{ outcome, json: encode({ ...plain(request), key }) }], options);
     return orThrow(outcome.ofWrite());
   }
 
   /**
-   * Makes up to 1,000 independent payments, and throws `BatchFailed` unless all succeed. Each needs a key, so
-   * that sending the same batch again is safe.
+   * Makes up to 1,000 independent payments, and throws `BatchFailed` unless all succeed. Sending the same
+   * batch again is safe.
    */
-  async payBatch(requests: readonly (TransferRequest & { key: string })[], options: WriteOptions = {}): Promise<Transfer[]> {
+  async payBatch(requests: readonly TransferRequest[], options: WriteOptions = {}): Promise<Transfer[]> {
     if (requests.length > MAX_BATCH) {
       throw new InvalidArgument(`a batch has up to ${MAX_BATCH} payments, not ${requests.length}`);
     }
@@ -123,13 +123,13 @@ export class Teller {
   }
 
   /** Sets what a hold has, or how long it lasts. Its payee can only reduce either. */
-  async adjust(hold: string, request: Adjustment & Terms, options: WriteOptions = {}): Promise<Hold> {
-    return this.#write(readHold, `/v1/holds/${segment(hold)}/adjust`, withoutUnset(request), options);
+  async adjust(hold: string, request: Adjustment & Partial<Terms>, options: WriteOptions = {}): Promise<Hold> {
+    return this.#write(readHold, `/v1/holds/${segment(hold)}/adjust`, withKey(withoutUnset(request)), options);
   }
 
   /** Ends a hold by giving all of it back. */
-  async release(hold: string, request: Asker & Terms = {}, options: WriteOptions = {}): Promise<Hold> {
-    return this.#write(readHold, `/v1/holds/${segment(hold)}/release`, request, options);
+  async release(hold: string, request: Asker & Partial<Terms> = {}, options: WriteOptions = {}): Promise<Hold> {
+    return this.#write(readHold, `/v1/holds/${segment(hold)}/release`, withKey(request), options);
   }
 
   /** Opens the account `@name`, or gives the one that has the name. The name is its key. */
@@ -141,7 +141,7 @@ export class Teller {
 
   /** Freezes, closes or rekeys an account, or sets its overdraft limit: all of these or none. */
   async updateAccount(account: AccountRef, update: AccountUpdate, options: WriteOptions = {}): Promise<Account> {
-    return this.#write(readAccount, accountPath(account), update, options, "PATCH");
+    return this.#write(readAccount, accountPath(account), withKey(update), options, "PATCH");
   }
 
   /**
@@ -231,7 +231,7 @@ export class Teller {
     return follow((it) => this.events(it), options);
   }
 
-  /** Makes a write once under its key, or under a new one, or throws. */
+  /** Makes a write once under its key, or throws. */
   async #write<T extends Transfer | Hold | Account>(
     read: Reader<T>,
     path: string,
@@ -239,7 +239,7 @@ export class Teller {
     options: WriteOptions,
     method?: "PATCH",
   ): Promise<T> {
-    const { key = randomUUID(), ...request } = plain(terms);
+    const { key, ...request } = plain(terms);
     const outcome = new Outcome<T>(key);
     await this.#attempt(outcome, read, path, { body: encode(request), method, keyHeader: keyHeader(key) }, options);
     return orThrow(outcome.ofWrite());
@@ -322,6 +322,12 @@ function toQuery(parameters: Record<string, string | number | Date | undefined>)
     }
   }
   return query.toString();
+}
+
+/** Only for a write that sets a state, and so does no more if a program makes it again. */
+function withKey(request: Partial<Terms>): Terms {
+  const { key = randomUUID(), ...rest } = plain(request);
+  return { ...rest, key };
 }
 
 /** The key and its account go in the body, since a proxy may change a path. */

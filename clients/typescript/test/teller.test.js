@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";
 import { createServer } from "node:net";
 import { execFileSync } from "node:child_process";
-import { generateKeyPairSync } from "node:crypto";
+import { generateKeyPairSync, randomUUID } from "node:crypto";
 import { getEventListeners, once } from "node:events";
 import process from "node:process";
 import { ReadableStream } from "node:stream/web";
@@ -80,8 +80,8 @@ test("amounts and metadata are exact, and read back by key, by id and in the sta
   assert.deepEqual(await teller.transfer(paid.id), { ...paid, replayed: false });
   assert.equal(await teller.find(11, key), undefined);
 
-  await teller.pay({ from: 10, to: 11, amount: 1n });
-  await teller.pay({ from: 10, to: 11, amount: 1n });
+  await teller.pay({ key: randomUUID(), from: 10, to: 11, amount: 1n });
+  await teller.pay({ key: randomUUID(), from: 10, to: 11, amount: 1n });
   const balances = [];
   for (let page = { more: true }; page.more; ) {
     page = await teller.statement(11, { cursor: page.next, limit: 2 });
@@ -97,20 +97,20 @@ test("an entry pays from a sub-account first, and its hold is raised and capture
   const promo = await teller.openAccount({ parent: "@entries", name: "promo" });
   assert.deepEqual([promo.parent, promo.name], [ann.id, "promo"]);
   assert.deepEqual((await teller.subAccounts("@entries")).accounts.map((it) => it.id), [promo.id]);
-  await teller.pay({ from: 0, legs: [{ to: "@entries", amount: 900n }, { to: `${ann.id}~promo`, amount: 30n }] });
+  await teller.pay({ key: randomUUID(), from: 0, legs: [{ to: "@entries", amount: 900n }, { to: `${ann.id}~promo`, amount: 30n }] });
   const steps = [
     { from: "@entries~promo", to: 0, upTo: "all" },
     { from: "@entries", to: 0, amount: 100n, less: [0] },
     { hold: "@entries", to: 0, amount: 50n },
     { check: "@entries", atLeast: 700n },
   ];
-  const { hold, legs } = await teller.entry({ steps });
+  const { hold, legs } = await teller.entry({ key: randomUUID(), steps });
   assert.deepEqual(legs.map((leg) => [leg.step, leg.amount]), [[0, 30n], [1, 70n]]);
-  assert.equal((await failure(errors.Declined, teller.entry({ steps }))).transfer.step, 3);
+  assert.equal((await failure(errors.Declined, teller.entry({ key: randomUUID(), steps }))).transfer.step, 3);
 
   assert.equal((await teller.adjust(hold, { amount: 80n })).amount, 80n);
-  const first = await teller.capture(hold, { amount: 20n, keep: true, by: 0 });
-  const last = await teller.entry({ steps: [{ adjust: hold, expiresInS: 60 }, { capture: hold, amount: "all" }] });
+  const first = await teller.capture(hold, { key: randomUUID(), amount: 20n, keep: true, by: 0 });
+  const last = await teller.entry({ key: randomUUID(), steps: [{ adjust: hold, expiresInS: 60 }, { capture: hold, amount: "all" }] });
   const { captured, captures } = await teller.hold(hold);
   assert.deepEqual([captured, captures], [80n, [first.id, last.id]]);
 });
@@ -119,9 +119,9 @@ test("an account has a floor and a ceiling, and a forced refund passes the floor
   const [ann, shop] = await Promise.all(["debtor", "charged"].map(async (name) => (await teller.openAccount({ name })).id));
   const { min, max, remoteDebits } = await teller.updateAccount(ann, { min: -50n, max: 9n, remoteDebits: true });
   assert.deepEqual([min, max, remoteDebits], [-50n, 9n, true]);
-  const sale = await teller.pay({ from: ann, to: shop, amount: 50n });
-  await teller.entry({ steps: [{ from: shop, to: 0, amount: 51n, force: true }] });
-  await teller.refund(sale.id, { amount: 20n, force: true });
+  const sale = await teller.pay({ key: randomUUID(), from: ann, to: shop, amount: 50n });
+  await teller.entry({ key: randomUUID(), steps: [{ from: shop, to: 0, amount: 51n, force: true }] });
+  await teller.refund(sale.id, { key: randomUUID(), amount: 20n, force: true });
   assert.deepEqual([(await teller.account(ann)).balance, (await teller.account(shop)).balance], [-30n, -21n]);
 });
 
@@ -139,7 +139,7 @@ test("whatever does not pay throws, and says what became of the key", async () =
   assert.equal((await failure(errors.TooLate, teller.cancel(20, "d"))).transfer.id, paid.id);
   await failure(errors.ReadFailed, teller.account(999_999));
   const stranger = new Teller({ ...access, token: "wrong" });
-  await failure(errors.Refused, stranger.pay({ from: 20, to: 21, amount: 1n }));
+  await failure(errors.Refused, stranger.pay({ key: randomUUID(), from: 20, to: 21, amount: 1n }));
   await failure(errors.Unknown, stranger.cancel(20, "d"));
   await failure(errors.ReadFailed, stranger.find(20, "d"));
 
@@ -151,7 +151,7 @@ test("whatever does not pay throws, and says what became of the key", async () =
 
 test("metadata keeps a key that every object inherits", async () => {
   const metadata = JSON.parse('{"__proto__": {"a": 1}, "b": {"__proto__": "c"}, "constructor": 2}');
-  const paid = await teller.pay({ from: 12, to: 13, amount: 1n, metadata });
+  const paid = await teller.pay({ key: randomUUID(), from: 12, to: 13, amount: 1n, metadata });
   assert.deepEqual([paid.metadata, (await teller.transfer(paid.id)).metadata], [metadata, metadata]);
 });
 
@@ -163,7 +163,7 @@ test("a statement whose start is pruned says where the rest begins", async () =>
 });
 
 test("a mistaken argument pays nothing", async () => {
-  const good = { from: 30, to: 31, amount: 1n };
+  const good = { key: "good", from: 30, to: 31, amount: 1n };
   const mistakes = [{ amount: 1 }, { amount: "1" }, { to: 1.5 }, { from: false }, { key: "" }, { key: ".." }];
   for (const mistake of [...mistakes, { key: null }, { key: 7 }, { deadline: new Date(NaN) }, { metadata: [NaN] }]) {
     await failure(errors.InvalidArgument, teller.pay({ ...good, ...mistake }));
@@ -171,7 +171,7 @@ test("a mistaken argument pays nothing", async () => {
   await failure(errors.InvalidArgument, teller.pay(good, { idempotencyKey: "a" }));
   await failure(errors.Refused, teller.pay({ ...good, idempotencyKey: "a" }));
   await failure(errors.Refused, teller.pay({ ...good, legs: [{ to: 32, amount: 1n }] }));
-  await failure(errors.InvalidArgument, teller.payBatch([good]));
+  await failure(errors.InvalidArgument, teller.payBatch([{ ...good, key: undefined }]));
   await failure(errors.InvalidArgument, teller.payBatch(range(1001).map((it) => ({ ...good, key: `k${it}` }))));
   for (const mistake of [{ url: "localhost:7200" }, { url: `${access.url}/v1` }, { url: [] }, { token: undefined }]) {
     assert.throws(() => new Teller({ ...access, ...mistake }), errors.InvalidArgument);
@@ -179,15 +179,31 @@ test("a mistaken argument pays nothing", async () => {
   assert.equal(await gain(30), 0n);
 });
 
+test("no call pays under a key that its caller could not give again", async () => {
+  const leg = { from: 32, to: 33, amount: 1n };
+  for (const call of [
+    teller.pay(leg),
+    teller.sweep({ from: 32, to: 33 }),
+    teller.exchange({ sell: leg, buy: leg }),
+    teller.entry({ steps: [leg] }),
+    teller.placeHold(leg),
+    teller.capture("32-4128-0", { amount: 1n }),
+    teller.refund("33-0", { amount: 1n }),
+  ].map((it) => failure(errors.InvalidArgument, it))) {
+    assert.match((await call).message, /key/);
+  }
+  assert.equal(await gain(32), 0n);
+});
+
 test("lost and garbled answers are retried with the same key", async () => {
   const page = () => new Response("<h1>Bad gateway</h1>", { status: 502 });
   const short = () => Response.json({ transfers: [] });
-  const paid = await faulty(loseAnswer, page, short).pay({ from: 40, to: 41, amount: 5n });
+  const paid = await faulty(loseAnswer, page, short).pay({ key: randomUUID(), from: 40, to: 41, amount: 5n });
   assert.deepEqual([paid.status, await gain(41)], ["credited", 5n]);
 });
 
 test("a refusal after a lost answer is unknown, and the error's key settles it", async () => {
-  const request = { from: 42, to: 43, amount: 5n };
+  const request = { key: "dropped", from: 42, to: 43, amount: 5n };
   const dropToken = (url, options) => fetch(url, { ...options, headers: {} });
   const error = await failure(errors.Unknown, faulty(loseAnswer, dropToken).pay(request));
   assert.ok(error.message.includes(error.key));
@@ -208,7 +224,7 @@ test("each payment is made once while tellers are killed under load", async () =
   const ids = new Set();
   const work = async (worker) => {
     for (const round of range(8)) {
-      const request = { from: 50 + (worker % 2), to: 52, amount: 1n };
+      const request = { key: `${worker}-${round}`, from: 50 + (worker % 2), to: 52, amount: 1n };
       const batch = range(9).map((it) => ({ ...request, key: `${worker}-${round}-${it}` }));
       [await client.pay(request), ...(await client.payBatch(batch))].forEach((it) => ids.add(it.id));
       if (worker === 0 && round % 3 === 1) {
@@ -238,10 +254,10 @@ test("a request's getters count as its fields", async () => {
       return "return/7";
     }
   }
-  const sale = await teller.pay({ from: 96, to: 97, amount: 1000n });
+  const sale = await teller.pay({ key: randomUUID(), from: 96, to: 97, amount: 1000n });
   await teller.refund(sale.id, new Refund());
   await teller.refund(sale.id, new Refund());
-  const late = Object.assign(Object.create({ deadline: new Date(1000) }), { from: 96, to: 97, amount: 1n });
+  const late = Object.assign(Object.create({ deadline: new Date(1000) }), { key: "late", from: 96, to: 97, amount: 1n });
   await failure(errors.Declined, teller.pay(late));
   assert.equal(await gain(97), 800n);
 });
@@ -300,7 +316,7 @@ async function open(name, funds = 0n, currency = "EUR") {
   await forgetful().openAccount({ name, currency }, { waitFor: "acknowledged" });
   const { issuer } = (await teller.currencies()).find((it) => it.code === currency);
   if (funds > 0n) {
-    await teller.pay({ from: issuer, to: `@${name}`, amount: funds, currency }, { waitFor: "credited" });
+    await teller.pay({ key: randomUUID(), from: issuer, to: `@${name}`, amount: funds, currency }, { waitFor: "credited" });
   }
   return `@${name}`;
 }
@@ -312,14 +328,14 @@ test("an account is opened, frozen, lent to, closed and rekeyed by its name", as
   const [client, from, to] = [forgetful(), await open("bo+1@example.com", 10n), await open("store")];
   assert.equal(await reason(errors.Refused, client.openAccount({ name: "store" })), "name_taken");
   assert.ok((await client.updateAccount(from, { frozen: true, key: "é€ freeze" })).frozen);
-  assert.equal(await reason(errors.Declined, client.pay({ from, to, amount: 1n, currency: "EUR" })), "frozen");
+  assert.equal(await reason(errors.Declined, client.pay({ key: randomUUID(), from, to, amount: 1n, currency: "EUR" })), "frozen");
   assert.equal((await client.find(from, "é€ freeze")).status, "done");
   await failure(errors.KeyReused, client.updateAccount(from, { frozen: false, key: "é€ freeze" }));
   await client.cancel(from, "late");
   await failure(errors.Cancelled, client.updateAccount(from, { closed: true, key: "late" }));
 
   assert.equal((await client.updateAccount(from, { frozen: false, limit: 100n })).available, 110n);
-  await client.pay({ from, to, amount: 70n, currency: "EUR" });
+  await client.pay({ key: randomUUID(), from, to, amount: 70n, currency: "EUR" });
   assert.deepEqual(await balances(from, to), [-60n, 70n]);
   const digits = generateKeyPairSync("ed25519").publicKey.export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
   await assert.rejects(client.updateAccount(to, { owner: digits }), /public:/);
@@ -330,7 +346,7 @@ test("an account is opened, frozen, lent to, closed and rekeyed by its name", as
 
 test("a hold ends once, and a leg is refunded no further than it goes", async () => {
   const [client, from, to, fees] = [forgetful(), await open("buyer", 100n), await open("seller"), await open("fees")];
-  const place = (amount) => client.placeHold({ from, to, amount, currency: "EUR", expiresInS: 600 });
+  const place = (amount) => client.placeHold({ key: randomUUID(), from, to, amount, currency: "EUR", expiresInS: 600 });
   const [hold, other] = [await place(60n), await place(7n)];
   assert.equal(await reason(errors.Declined, place(34n)), "insufficient_funds");
   const first = await client.holds(from, { limit: 1 });
@@ -339,17 +355,17 @@ test("a hold ends once, and a leg is refunded no further than it goes", async ()
   assert.equal((await client.release(other.id)).status, "released");
 
   for (const mistake of [{}, { amount: undefined }, { legs: undefined }, { amount: 5 }, { amount: 5n, key: " a" }]) {
-    await failure(errors.InvalidArgument, client.capture(hold.id, mistake));
+    await failure(errors.InvalidArgument, client.capture(hold.id, { key: "mistaken", ...mistake }));
   }
-  await failure(errors.InvalidArgument, client.capture(hold.id, { amount: 5n }, { key: "misplaced" }));
-  await failure(errors.Refused, client.capture(hold.id, { amount: 5n, idempotencyKey: "misspelt" }));
-  const paid = await client.capture(hold.id, { legs: [{ to, amount: 45n }, { to: fees, amount: 5n }] });
+  await failure(errors.InvalidArgument, client.capture(hold.id, { key: "own", amount: 5n }, { key: "misplaced" }));
+  await failure(errors.Refused, client.capture(hold.id, { key: randomUUID(), amount: 5n, idempotencyKey: "misspelt" }));
+  const paid = await client.capture(hold.id, { key: randomUUID(), legs: [{ to, amount: 45n }, { to: fees, amount: 5n }] });
   assert.equal((await client.hold(hold.id)).capture, paid.id);
-  assert.equal(await reason(errors.Declined, client.capture(hold.id, { amount: "all" })), "no_such_hold");
+  assert.equal(await reason(errors.Declined, client.capture(hold.id, { key: randomUUID(), amount: "all" })), "no_such_hold");
 
-  assert.equal((await client.refund(paid.id, { leg: 0, amount: 15n })).refundOf, paid.id);
-  assert.equal(await reason(errors.Refused, client.refund(paid.id, { leg: 0, amount: 31n })), "exceeds_refundable");
-  await client.refund(paid.id, { leg: 1, amount: "all" });
+  assert.equal((await client.refund(paid.id, { key: randomUUID(), leg: 0, amount: 15n })).refundOf, paid.id);
+  assert.equal(await reason(errors.Refused, client.refund(paid.id, { key: randomUUID(), leg: 0, amount: 31n })), "exceeds_refundable");
+  await client.refund(paid.id, { key: randomUUID(), leg: 1, amount: "all" });
   assert.equal((await client.refunds(paid.id, { leg: 0 })).refundable, 30n);
   assert.deepEqual(await balances(from, to, fees), [70n, 30n, 0n]);
 });
@@ -359,8 +375,8 @@ test("currencies are exchanged, swept, and followed from a cursor", async () => 
   const cursor = (await client.events({ cursor: "now" })).next;
   const sell = { from: await open("euros", 100n), to: await open("dealer:EUR"), amount: 40n, currency: "EUR" };
   const buy = { from: await open("dealer:USD", 500n, "USD"), to: await open("dollars", 0n, "USD"), amount: 44n, currency: "USD" };
-  await client.exchange({ sell, buy });
-  const swept = await client.sweep({ from: sell.from, to: sell.to, currency: "EUR" });
+  await client.exchange({ key: randomUUID(), sell, buy });
+  const swept = await client.sweep({ key: randomUUID(), from: sell.from, to: sell.to, currency: "EUR" });
   assert.deepEqual(await balances(sell.from, sell.to, buy.from, buy.to), [0n, 100n, 456n, 44n]);
 
   for await (const page of client.follow({ cursor, limit: 3, signal: stop.signal })) {
@@ -377,7 +393,7 @@ test("currencies are exchanged, swept, and followed from a cursor", async () => 
 test("a follower from now has its cursor once it is awaited, however slow its teller is", async () => {
   const client = faulty((...request) => sleep(500).then(() => fetch(...request)));
   const pages = await client.follow({ cursor: "now" });
-  const paid = await teller.pay({ from: 96, to: 98, amount: 1n });
+  const paid = await teller.pay({ key: randomUUID(), from: 96, to: 98, amount: 1n });
   const start = (await pages.next()).value;
   assert.deepEqual(start.events, []);
   for (const reader of [pages, client.follow({ cursor: start.next })]) {

@@ -17,6 +17,7 @@ from .requests import (
     digits,
     given,
     optional,
+    or_new,
     owner_text,
     terms,
     timestamp,
@@ -80,7 +81,7 @@ def update_account(
     write = Write(
         account_path(account), fields | terms(metadata, deadline), wait_for, timeout, "PATCH"
     )
-    return caller.write(Account, write, key)
+    return caller.write(Account, write, or_new(key))
 
 
 def currencies(caller: Caller, *, timeout: float | None = None) -> Steps[tuple[Currency, ...]]:

@@ -16,7 +16,7 @@ from ..errors import InvalidArgument, KedgeError, Pruned, ReadFailed
 from .answers import Problem
 from .attempts import Attempts, M, Steps, T, Tellers, no_answer
 from .outcomes import Outcome
-from .requests import WaitFor, key_header, new_key, to_json
+from .requests import WaitFor, key_header, to_json
 from .wire import Address
 
 
@@ -57,9 +57,8 @@ class Caller:
                     raise Pruned(answer.detail, answer.kept_from, answer.reason)
                 raise ReadFailed(answer.reason, answer.detail)
 
-    def write(self, model: type[M], write: Write, key: str | None) -> Steps[M]:
-        """Makes a write once under `key`, or under a new one, or raises."""
-        key = new_key() if key is None else key
+    def write(self, model: type[M], write: Write, key: str) -> Steps[M]:
+        """Makes a write once under `key`, or raises."""
         outcome = Outcome[M](key)
         yield from self.attempt_write(outcome, model, write, key_header(key))
         return or_raise(outcome.of_write())

@@ -113,7 +113,7 @@ def entry(
     caller: Caller,
     steps: Sequence[Step],
     *,
-    key: str | None = None,
+    key: str,
     metadata: object = None,
     deadline: datetime | None = None,
     wait_for: WaitFor = "settled",

@@ -19,6 +19,7 @@ from .requests import (
     digits,
     leg_fields,
     optional,
+    or_new,
     part_text,
     reference_text,
     segment,
@@ -33,7 +34,7 @@ def place_hold(
     payee: AccountRef,
     amount: int,
     *,
-    key: str | None = None,
+    key: str,
     currency: str | None = None,
     expires_in_s: int | None = None,
     reference: Reference = None,
@@ -54,7 +55,7 @@ def capture(
     hold: str,
     amount: int | Literal["all"] | Sequence[Leg],
     *,
-    key: str | None = None,
+    key: str,
     keep: bool = False,
     by: AccountRef | None = None,
     reference: Reference = None,
@@ -94,7 +95,7 @@ def adjust(
     fields = terms(metadata, deadline) | {"amount": optional(digits, amount)}
     fields |= {"expires_in_s": expires_in_s, "by": optional(account_text, by)}
     write = Write(f"/v1/holds/{segment(hold)}/adjust", fields, wait_for, timeout)
-    return caller.write(Hold, write, key)
+    return caller.write(Hold, write, or_new(key))
 
 
 def release(
@@ -111,7 +112,7 @@ def release(
     """Ends a hold by giving all of it back."""
     fields = terms(metadata, deadline) | {"by": optional(account_text, by)}
     write = Write(f"/v1/holds/{segment(hold)}/release", fields, wait_for, timeout)
-    return caller.write(Hold, write, key)
+    return caller.write(Hold, write, or_new(key))
 
 
 def hold(caller: Caller, id: str, *, timeout: float | None = None) -> Steps[Hold]:

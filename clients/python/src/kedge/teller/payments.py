@@ -20,7 +20,6 @@ from .requests import (
     check_name,
     digits,
     encode,
-    new_key,
     part_text,
     reference_text,
     segment,
@@ -38,7 +37,7 @@ def pay(
     payee: AccountRef,
     amount: int,
     *,
-    key: str | None = None,
+    key: str,
     currency: str | None = None,
     reference: Reference = None,
     metadata: object = None,
@@ -46,10 +45,7 @@ def pay(
     wait_for: WaitFor = "settled",
     timeout: float | None = None,
 ) -> Steps[Transfer]:
-    """Pays `amount` minor units, once for each `key` of the payer's, or raises.
-
-    With no key, each call is a payment of its own. Any error then has the key that was made.
-    """
+    """Pays `amount` minor units, once for each `key` of the payer's, or raises."""
     legs = [Leg(payee, amount, reference)]
     return split(
         caller,
@@ -69,7 +65,7 @@ def split(
     payer: AccountRef,
     legs: Sequence[Leg],
     *,
-    key: str | None = None,
+    key: str,
     currency: str | None = None,
     metadata: object = None,
     deadline: datetime | None = None,
@@ -77,7 +73,6 @@ def split(
     timeout: float | None = None,
 ) -> Steps[Transfer]:
     """Pays up to 64 legs under one key, or raises. The debits happen all or none."""
-    key = new_key() if key is None else key
     request = TransferRequest(
         payer, legs, key=key, currency=currency, metadata=metadata, deadline=deadline
     )
@@ -105,7 +100,7 @@ def sweep(
     payer: AccountRef,
     payee: AccountRef,
     *,
-    key: str | None = None,
+    key: str,
     currency: str | None = None,
     reference: Reference = None,
     metadata: object = None,
@@ -125,7 +120,7 @@ def exchange(
     *,
     sell: Side,
     buy: Side,
-    key: str | None = None,
+    key: str,
     metadata: object = None,
     deadline: datetime | None = None,
     wait_for: WaitFor = "settled",
@@ -144,7 +139,7 @@ def refund(
     *,
     leg: int | None = None,
     force: bool = False,
-    key: str | None = None,
+    key: str,
     reference: Reference = None,
     metadata: object = None,
     deadline: datetime | None = None,

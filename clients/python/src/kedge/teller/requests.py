@@ -4,7 +4,7 @@ import json
 import operator
 import re
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import KW_ONLY, dataclass, field
+from dataclasses import KW_ONLY, dataclass
 from datetime import datetime
 from typing import Literal, SupportsIndex, TypeVar
 from urllib.parse import quote
@@ -22,8 +22,9 @@ T = TypeVar("T")
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 
 
-def new_key() -> str:
-    return str(uuid4())
+def or_new(key: str | None) -> str:
+    """Only for a write that sets a state, and so does no more if a program makes it again."""
+    return str(uuid4()) if key is None else key
 
 
 @dataclass(frozen=True)
@@ -49,12 +50,12 @@ class Side:
 
 @dataclass(frozen=True)
 class TransferRequest:
-    """One payment of a batch. It keeps its key, so sending the same object again is safe."""
+    """One payment of a batch. Sending it again with the same key is safe."""
 
     payer: AccountRef
     legs: Sequence[Leg]
     _: KW_ONLY
-    key: str = field(default_factory=new_key)
+    key: str
     currency: str | None = None
     metadata: object = None
     deadline: datetime | None = None
