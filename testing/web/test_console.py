@@ -157,6 +157,10 @@ def test_an_account_is_found_by_its_name_with_its_terms_and_each_amount_in_its_c
     assert bank.pay(ann, shop, 5, "frozen", currency="EUR").status_code == 402
     expect(search(page, f"{ann} frozen")).to_contain_text("Declined: frozen")
     expect(search(page, number)).to_contain_text("It has a name")
+    promo = bank.write("accounts", parent=ann, name="promo").json()["id"]
+    expect(search(page, f"{ann}~promo").locator("h2")).to_have_text(
+        f"Account {promo} · {ann}~promo"
+    )
     expect(search(page, "@Nobody")).to_contain_text("no account has that name")
 
     ledger.kedge("currency", "add", "JPY", "--decimals", 0)

@@ -4,7 +4,8 @@ import json
 import os
 import subprocess
 from collections.abc import Callable, Iterator
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +48,24 @@ def has_alarm(ledger: Ledger) -> bool:
     return "time of statements" in json.dumps(ledger.status())
 
 
+def test_balances_at_a_time_say_up_to_when_they_have_every_record(ledger: Ledger) -> None:
+    payer = ledger.open(0, funds=100)
+    for nonce in range(10):
+        assert payer.pay(nonce, 4, 1)["state"] == "credited"
+    lines = ledger.get("/v1/accounts/4/statement").json()["lines"]
+    times = [it["record"]["time_us"] for it in lines]
+
+    def balances_before(end_us: int) -> Any:
+        end = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=end_us)
+        answer = ledger.post("/v1/balances", {"accounts": [4], "before": end.isoformat()}).json()
+        return "whole_before_us" in answer and answer
+
+    for end_us in (it + 1 for it in times):
+        answer = eventually(partial(balances_before, end_us))
+        paid = int(answer["standings"][0]["balance"]) - int(lines[0]["balance"]) + 1
+        assert answer["whole_before_us"] == min([end_us, *times[paid:]])
+
+
 def test_a_closed_period_outlasts_slow_and_fast_clocks_and_the_operator_ends_a_fast_spell(
     ledger: Ledger, set_clocks: SetClocks
 ) -> None:
@@ -60,14 +79,20 @@ def test_a_closed_period_outlasts_slow_and_fast_clocks_and_the_operator_ends_a_f
         balances = ask(ledger, f"balance 1 --before {end.isoformat()}")["accounts"]
         return [it["place"] for it in lines], balances
 
+    def is_closed(time: datetime) -> Any:
+        page = ledger.get("/v1/accounts/1/statement", params={"before": time.isoformat()})
+        return page.json().get("is_closed")
+
     pay()
     end = datetime.now(UTC)
+    eventually(lambda: is_closed(end))
     closed = period()
     assert len(closed[0]) == 1
 
     set_clocks(-3600)
     eventually(lambda: has_alarm(ledger))
     pay()
+    assert is_closed(datetime.now(UTC)) is False
     accept = [KEDGE, "accept-clocks", "0", "--cluster", ledger.folder / "cluster.toml"]
     refusal = subprocess.run(accept, capture_output=True, text=True, check=False)
     assert "set the wrong ones first" in refusal.stderr

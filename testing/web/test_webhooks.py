@@ -217,15 +217,17 @@ def test_an_endpoint_waits_for_the_account_that_it_names_and_gets_only_its_event
     ledger, teller, tmp_path
 ):
     with receiver() as shop:
-        settings = {"url": shop.url, "from": now(teller), "accounts": ["@shop-1", "99"]}
+        accounts = ["@shop-1", "99", "@shop-1~tips"]
+        settings = {"url": shop.url, "from": now(teller), "accounts": accounts}
         with relay(configure(tmp_path, ledger, shop=settings)) as metric:
             eventually(lambda: "`shop-1`" in (tmp_path / "log").read_text())
             eventually(lambda: metric("enabled", "shop") == 0)
             number = teller.call("POST", "/v1/accounts", json={"name": "shop-1"}).json()["id"]
+            tips = teller.call("POST", "/v1/accounts", json={"parent": number, "name": "tips"})
             assert teller.pay(2, number, 1).ok
-            eventually(lambda: len(shop.accepted) == 2)
+            eventually(lambda: len(shop.accepted) == 3)
             assert metric("enabled", "shop") == 1
-    assert {it["data"]["account"] for it in shop.accepted} == {number}
+    assert {it["data"]["account"] for it in shop.accepted} == {number, tips.json()["id"]}
 
 
 def test_a_receiver_may_have_the_certificate_that_openssl_signs_itself(ledger, teller, tmp_path):

@@ -28,8 +28,8 @@ impl FromStr for AccountRef {
         if let Some((parent, label)) = text.split_once('~') {
             parent.parse::<Self>()?;
             label.parse::<Label>().map_err(anyhow::Error::msg)?;
-            let child = kedge_teller::naming(text)
-                .context("write the parent's number with no leading zero")?;
+            let child =
+                Naming::parse(text).context("write the parent's number with no leading zero")?;
             return Ok(Self::Name(text.into(), child));
         }
         if let Some(name) = text.strip_prefix('@') {
@@ -83,7 +83,7 @@ impl Names {
 }
 
 pub(crate) fn parse_name(text: &str) -> Result<AccountName> {
-    kedge_teller::account_name(text).with_context(|| {
+    AccountName::parse(text).with_context(|| {
         format!(
             "`{text}` is no name: give 1 to 128 ASCII letters, digits and ._:@+=-, the first a letter \
              or a digit"

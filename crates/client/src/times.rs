@@ -2,18 +2,17 @@
 
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use jiff::{
     SignedDuration,
     civil::{Date, DateTime},
     fmt::temporal::Pieces,
 };
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{NodeId, Seat, Timestamp};
+use kedge_ledger::{AccountId, Height, NodeId, Place, Seat, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Client;
-use crate::boxed;
+use crate::{Client, Cut, boxed};
 
 /// How long a comparison of clocks is relied on.
 const SKEW_LIFETIME: Duration = Duration::from_secs(5);
@@ -23,6 +22,9 @@ const TOLERANCE_US: i64 = 100_000;
 const STAGGER: Duration = Duration::from_millis(25);
 /// The rest before a member that has failed is asked again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// How long a statement waits to hear that its period is closed.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How far this machine's clock was behind the ledger's.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +62,43 @@ impl Client {
         let behind_us =
             behind_us.map_err(|_| Error::Unreachable("too few members gave the time".into()))?;
         Ok(Timestamp(own_time_us().saturating_add(behind_us).try_into().unwrap_or(0)))
+    }
+
+    /// Whether the statement of `account` is shown to have all the lines that it will ever have from before
+    /// `end`. That holds for the pages that are read afterwards. A shard's slow clocks keep a period open.
+    #[boxed]
+    pub async fn is_closed(&self, account: AccountId, end: Timestamp) -> bool {
+        let now = self.presumed_time().map_or(own_time_us(), |it| it.0 as i64);
+        if end.0 > now.saturating_add(TOLERANCE_US).try_into().unwrap_or(0) {
+            return false;
+        }
+        // A shard names the first record since a time only once it can write no earlier one.
+        let client = self.with_timeout(CLOSING_PATIENCE.min(self.access.timeout / 4));
+        let ask = async {
+            client.account(account).await?;
+            client.first_since(client.shard_of(account), end).await
+        };
+        ask.await.is_ok()
+    }
+
+    /// The time before which `cut` has every record of every shard, or `end` if that is earlier. A cut has
+    /// only whole blocks, and none of a shard whose finality was behind.
+    #[boxed]
+    pub async fn whole_before(&self, cut: &Cut, end: Timestamp) -> Result<Timestamp, Error> {
+        let lasts =
+            Vec::from_iter(cut.anchors.iter().map(|it| (it.header.shard(), it.header.height())));
+        let first_left_out = async |(shard, last): (_, Height)| {
+            let mut from = self.cursor(shard, Place { height: last.next(), index: 0 });
+            loop {
+                let page = self.whole_feed(shard, from, 1).await?;
+                if !page.items.is_empty() || !page.more {
+                    return Ok::<_, Error>(page.items.first().map(|it| it.time));
+                }
+                from = page.next;
+            }
+        };
+        let times = try_join_all(lasts.into_iter().map(first_left_out)).await?;
+        Ok(times.into_iter().flatten().fold(end, Timestamp::min))
     }
 
     /// The ledger's time, counted on from when it was last known, if it ever was. It asks nobody.

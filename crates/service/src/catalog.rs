@@ -116,6 +116,24 @@ pub enum Naming {
 }
 
 impl Naming {
+    /// The account that a caller writes as `17`, `@alice`, `17~promo` or `@alice~promo`.
+    pub fn parse(text: &str) -> Option<Self> {
+        if let Some((parent, label)) = text.split_once('~') {
+            return Self::parse(parent)?.child(label.parse().ok()?);
+        }
+        match text.strip_prefix('@') {
+            Some(name) => AccountName::parse(name).map(Self::Name),
+            // A number has one spelling, and Rust's own parser would allow a sign.
+            None if text != "0" && text.starts_with(['+', '0']) => None,
+            None => text.parse().ok().map(Self::Number),
+        }
+    }
+
+    /// Whether `text` is meant as a name or a sub-account, and so must be [parsed](Self::parse) and looked up.
+    pub fn is_named(text: &str) -> bool {
+        text.starts_with('@') || text.contains('~')
+    }
+
     /// The bucket that has the account, if any has.
     pub fn bucket(self) -> BucketId {
         match self {

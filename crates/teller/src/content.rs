@@ -288,10 +288,7 @@ impl Content {
 }
 
 fn payees_of(steps: &[Step]) -> impl Iterator<Item = AccountId> {
-    steps.iter().filter_map(|step| match step {
-        Step::Hold { leg, .. } => Some(leg.payee),
-        _ => step.payee(),
-    })
+    steps.iter().filter_map(|step| step.payee().or_else(|| Some(step.asked_leg()?.payee)))
 }
 
 #[cfg(test)]

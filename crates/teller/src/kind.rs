@@ -102,18 +102,9 @@ impl Kind {
             )
             | (Self::Adjustment, [Step::Adjust { .. }]) => true,
             (Self::Entry, steps) => {
-                let is_foreign = |it: &Step| {
-                    matches!(
-                        it,
-                        Step::Sweep { .. }
-                            | Step::Limit { .. }
-                            | Step::Open { .. }
-                            | Step::OpenChild { .. }
-                    )
-                };
                 request.digest.is_full()
                     && request.second_key.is_none()
-                    && !steps.iter().any(is_foreign)
+                    && steps.iter().all(can_be_in_an_entry)
             }
             _ => false,
         }
@@ -122,6 +113,29 @@ impl Kind {
     /// Whether its outcome is where its legs are.
     pub(crate) fn pays(self) -> bool {
         matches!(self, Self::Sweep | Self::Exchange | Self::Refund | Self::Capture)
+    }
+}
+
+/// Whether a request that has `step` may be shown as the entry that it claims to be.
+fn can_be_in_an_entry(step: &Step) -> bool {
+    match step {
+        Step::Sweep { .. } | Step::Limit { .. } | Step::Open { .. } | Step::OpenChild { .. } => {
+            false
+        }
+        Step::Pay(_)
+        | Step::Compute { .. }
+        | Step::Check { .. }
+        | Step::Hold { .. }
+        | Step::Release(_)
+        | Step::Adjust { .. }
+        | Step::Capture { .. }
+        | Step::Rekey(..)
+        | Step::Freeze(..)
+        | Step::Close(..)
+        | Step::RemoteDebits(..)
+        | Step::Max(..)
+        | Step::Min(..)
+        | Step::Convert { .. } => true,
     }
 }
 

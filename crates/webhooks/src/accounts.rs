@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use kedge_client::Client;
 use kedge_events::{Buckets, Filter};
-use kedge_ledger::{AccountId, AccountName};
+use kedge_ledger::AccountId;
 use kedge_service::Naming;
 
 /// As the file gives them.
@@ -15,7 +15,7 @@ pub(crate) struct Accounts {
 
 pub(crate) enum Wanted {
     Range(RangeInclusive<AccountId>),
-    Name(String, AccountName),
+    Name(String, Naming),
 }
 
 /// Why the accounts' numbers are not known yet.
@@ -29,9 +29,9 @@ pub(crate) enum Unknown {
 
 impl Wanted {
     pub(crate) fn parse(text: &str) -> Result<Self, String> {
-        if let Some(name) = text.strip_prefix('@') {
-            let hash = kedge_teller::account_name(name);
-            return Ok(Self::Name(name.into(), hash.ok_or(format!("`{text}` is no name"))?));
+        if Naming::is_named(text) {
+            let naming = Naming::parse(text).ok_or(format!("`{text}` is no name"))?;
+            return Ok(Self::Name(text.trim_start_matches('@').into(), naming));
         }
         let (first, last) = text.split_once('-').unwrap_or((text, text));
         match (first.parse(), last.parse()) {
@@ -41,7 +41,7 @@ impl Wanted {
     }
 
     fn naming(&self) -> Option<Naming> {
-        if let Self::Name(_, name) = self { Some(Naming::Name(*name)) } else { None }
+        if let Self::Name(_, name) = self { Some(*name) } else { None }
     }
 }
 

@@ -3,8 +3,8 @@
 use axum::{Extension, Json, Router, extract::Path, routing::get};
 use kedge_api::{Error, Malformed, proto};
 use kedge_client::Client;
-use kedge_ledger::{AccountId, AccountName, Key, Outcome, ScopedKey};
-use kedge_service::{Hold, Holder, Recorded, Refusal};
+use kedge_ledger::{AccountId, Key, Outcome, ScopedKey};
+use kedge_service::{Hold, Holder, Naming, Recorded, Refusal};
 use serde::Serialize;
 
 use super::{
@@ -146,12 +146,12 @@ async fn key(
     })))
 }
 
-/// The account that `text` means, which is a number, or `@` and a name.
+/// The account that `text` means, which is a number, `@` and a name, or a sub-account of either.
 async fn number_of(client: &Client, text: &str) -> Result<AccountId, Error> {
-    let Some(name) = text.strip_prefix('@') else {
+    if !Naming::is_named(text) {
         let malformed = |_| Malformed("an account is a number below 2^40, or @ and a name".into());
         return Ok(text.parse().map_err(malformed)?);
-    };
-    let found = client.holders(&[AccountName::of(name.as_bytes()).into()]).await?.pop().flatten();
+    }
+    let found = client.holders(Naming::parse(text).as_slice()).await?.pop().flatten();
     Ok(found.ok_or_else(|| Malformed("no account has that name; case matters".into()))?.id)
 }

@@ -461,6 +461,10 @@ pub(super) struct StatementPage {
     /// Whether this page begins a statement in a restored ledger. Whatever lines came before the
     /// restore are in the old ledger.
     begins_at_restore: bool,
+    /// Only with `before`: whether the period is shown to be closed, so that it will never gain a line. If
+    /// not, ask again later.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_closed: Option<bool>,
     /// The number of the account's currency, unless that is the first.
     #[serde(skip_serializing_if = "Option::is_none")]
     currency: Option<u32>,
@@ -502,6 +506,7 @@ impl From<proto::StatementPage> for StatementPage {
                 .map(Amount),
             funds_brought_forward: page.funds_brought_forward.map(Amount),
             begins_at_restore: page.begins_at_restore,
+            is_closed: page.is_closed,
             currency: unless_first(page.currency),
             lines: page.lines.into_iter().map(line).collect(),
             next: given(page.next),

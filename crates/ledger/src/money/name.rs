@@ -81,6 +81,17 @@ pub fn is_spelled_as_a_name(text: &str) -> bool {
     text.starts_with(|first: char| first.is_ascii_alphanumeric()) && text.bytes().all(is_legal)
 }
 
+impl AccountName {
+    /// The longest name.
+    const MAX_BYTES: usize = 128;
+
+    /// The name that a caller writes as `text`, if that can be one.
+    pub fn parse(text: &str) -> Option<Self> {
+        let is_name = text.len() <= Self::MAX_BYTES && is_spelled_as_a_name(text);
+        is_name.then(|| Self::of(text.as_bytes()))
+    }
+}
+
 impl FromStr for Label {
     type Err = &'static str;
 

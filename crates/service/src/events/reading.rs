@@ -263,6 +263,8 @@ fn fact_of(step: Step, change: Option<HoldChange>, record: Record) -> Option<Fac
             return Some(Fact::Adjusted(Box::new((change, step.new_expiry()))));
         }
     }
+    let changed =
+        |how| if let Record::Changed(id) = record { Some(Fact::Changed(id, how)) } else { None };
     Some(match (step, record) {
         (_, Record::Paid(it)) if step.pays() => Fact::Paid(it),
         (_, Record::Sent(it, _)) => Fact::Sent(it),
@@ -271,20 +273,27 @@ fn fact_of(step: Step, change: Option<HoldChange>, record: Record) -> Option<Fac
             let hold = OrderId { payer: it.payee, nonce: Nonce(0) };
             Fact::Held(Box::new(Held { leg, hold, expires }))
         }
-
         (Step::Limit { .. }, Record::Paid(it)) => Fact::Lent(it),
-        (Step::Limit { account, limit, .. }, _) => Fact::Changed(account, Alteration::Limit(limit)),
         (Step::Open { currency, .. } | Step::OpenChild { currency, .. }, _) => {
             Fact::Opened(record.opening()?, currency)
         }
-        (Step::Min(id, limit), Record::Changed(_)) => Fact::Changed(id, Alteration::Limit(limit)),
-        (Step::Rekey(id, owner), _) => Fact::Changed(id, Alteration::Owner(owner)),
-        (Step::Freeze(id, is), _) => Fact::Changed(id, Alteration::Frozen(is)),
-        (Step::RemoteDebits(_, is), Record::Changed(id)) => {
-            Fact::Changed(id, Alteration::RemoteDebits(is))
-        }
-        (Step::Max(id, max), _) => Fact::Changed(id, Alteration::Max(max)),
-        (Step::Close(id, is), _) => Fact::Changed(id, Alteration::Closed(is)),
-        _ => return None,
+        (Step::Limit { limit, .. } | Step::Min(_, limit), _) => changed(Alteration::Limit(limit))?,
+        (Step::Rekey(_, owner), _) => changed(Alteration::Owner(owner))?,
+        (Step::Freeze(_, is), _) => changed(Alteration::Frozen(is))?,
+        (Step::RemoteDebits(_, is), _) => changed(Alteration::RemoteDebits(is))?,
+        (Step::Max(_, max), _) => changed(Alteration::Max(max))?,
+        (Step::Close(_, is), _) => changed(Alteration::Closed(is))?,
+        (
+            Step::Pay(_)
+            | Step::Sweep { .. }
+            | Step::Compute { .. }
+            | Step::Convert { .. }
+            | Step::Check { .. }
+            | Step::Hold { .. }
+            | Step::Release(_)
+            | Step::Adjust { .. }
+            | Step::Capture { .. },
+            _,
+        ) => return None,
     })
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{http::StatusCode, response::Response};
+use futures_util::future::OptionFuture;
 use kedge_client::Figure;
 use kedge_ledger::{AccountId, Amount, Currency, Delivery, Receipt, Record, Transfer};
 use kedge_service::{Cursor, Line, Page, Selection};
@@ -48,6 +49,8 @@ struct StatementView<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     funds_brought_forward: Option<Text<Amount>>,
     begins_at_restore: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_closed: Option<bool>,
     lines: Vec<LineView>,
     next: String,
     more: bool,
@@ -87,6 +90,8 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let from = from.map_or(Ok(selection.start()), |text| read_cursor(&text))?;
     let limit = page_limit(limit)?;
     let client = &caller.app.client;
+    let is_closed =
+        OptionFuture::from(selection.before.map(|end| client.is_closed(account, end))).await;
     // An account keeps its currency, so the two are read at once.
     let (holder, first) =
         tokio::join!(caller.customer(account), read_part(&caller, account, selection, from, limit));
@@ -128,6 +133,7 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
         brought_forward,
         funds_brought_forward,
         begins_at_restore,
+        is_closed,
         lines,
         next,
         more,

@@ -5,6 +5,7 @@ mod sheet;
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_ledger::{AccountId, Amount, Currency, Nonce, Reference, Transfer};
+use kedge_service::Naming;
 use kedge_text::{Cell, Row};
 
 pub(super) use self::{
@@ -60,7 +61,7 @@ impl Request {
     }
 
     fn parse([payer, payee, amount, reference]: [&str; 4], glossary: &Glossary) -> Result<Self> {
-        let account = |text: &str| match text.starts_with('@') {
+        let account = |text: &str| match Naming::is_named(text) {
             true => glossary.names.number(&text.parse()?),
             false => parse_account(text),
         };
@@ -77,7 +78,7 @@ impl Request {
 /// The names in these columns of `row`, which must be looked up before it is read.
 pub(super) fn names_in(row: &Row, columns: [usize; 2]) -> impl Iterator<Item = AccountRef> {
     let cells = columns.into_iter().filter_map(|column| row.cell(column)?.text().ok());
-    cells.filter(|text| text.starts_with('@')).filter_map(|text| text.parse().ok())
+    cells.filter(|text| Naming::is_named(text)).filter_map(|text| text.parse().ok())
 }
 
 pub(super) fn parse_account(text: &str) -> Result<AccountId> {

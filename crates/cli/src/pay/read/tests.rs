@@ -218,6 +218,14 @@ fn a_line_that_begins_with_a_name_takes_any_separator() {
 }
 
 #[test]
+fn a_sub_account_is_looked_up_whether_its_parent_is_given_by_name_or_by_number() {
+    let mut row = Row::default();
+    List::new(&b"17~promo @ann~promo 5 e17\n"[..]).read(&mut row).unwrap();
+    let names = Vec::from_iter(names_in(&row, [0, 1]).map(|it| it.to_string()));
+    assert_eq!(names, ["17~promo", "@ann~promo"]);
+}
+
+#[test]
 fn a_file_reads_the_same_however_it_was_saved() {
     let clean = format!("{HEADER}\n1,2,1000,März\n");
     let texts = [
