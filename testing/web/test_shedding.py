@@ -14,8 +14,10 @@ from urllib.parse import urlsplit
 
 import pytest
 from ledger import KEDGE, PATIENCE, Ledger, eventually
-from test_proxies import ACK, DATA, END_STREAM, GOAWAY, RESET, Connection, frame, paused
+from test_proxies import ACK, DATA, END_STREAM, GOAWAY, RESET, Connection, frame
 from test_teller import Teller, summary
+
+from testing.processes import paused
 
 FLAGS = ["--custodial"]
 PING = 6
@@ -58,7 +60,7 @@ def last_taken(connection: Connection) -> int:
 
 
 def test_late_calls_are_turned_away_with_no_effect_and_probes_are_answered(
-    lone: tuple[Teller, int],
+    ledger: Ledger, lone: tuple[Teller, int]
 ) -> None:
     teller, pid = lone
     pinger, *connections = (Connection(teller) for _ in range(1 + CONNECTIONS))
@@ -71,7 +73,7 @@ def test_late_calls_are_turned_away_with_no_effect_and_probes_are_answered(
         plain.getresponse().read()
     eventually(lambda: teller.gain(9) == 1 + CONNECTIONS)
 
-    with paused(pid):
+    with paused([pid], ledger.folder):
         for number, connection in enumerate(connections):
             calls = (connection.payment(it, str(number)) for it in STREAMS[1:])
             connection.socket.sendall(b"".join(calls))
@@ -84,7 +86,7 @@ def test_late_calls_are_turned_away_with_no_effect_and_probes_are_answered(
     # The ping gets its turn only once all the others are in line.
     while pinger.next_frame()[0] != PING:
         pass
-    with paused(pid):
+    with paused([pid], ledger.folder):
         time.sleep(PAUSE_S)
 
     with ThreadPoolExecutor(CONNECTIONS) as readers:

@@ -208,7 +208,7 @@ fn no_wait_succeeds_if_the_payee_is_closed_after_it_was_seen_open() {
         let lines = format!("1,5000,5,a{stage}\n1,5000,5,b{stage}\n3,5000,5,c{stage}\n");
         let file = format!("payer,payee,amount,reference\n{lines}");
         fs::write(dev.path().join("due.csv"), file).unwrap();
-        for what in ["1 5000 5", "--file due.csv"] {
+        for what in ["1 5000 5", "--file due.csv --allow-equal-lines"] {
             let ending = run(&mut proxy.kedge(&format!("pay {what} --wait {stage} --timeout 100")));
             assert!(ending.code == 3 && !ending.said.contains("in flight\n"), "{ending}");
         }
