@@ -27,7 +27,7 @@ A block is executed and its signatures are checked with no roster at hand: by a 
 
 ## The order
 
-Nodes go first, then every other program, and then `kedge upgrade`. At level 5 either build's tellers and commands work with either build's nodes, so the first two steps can be swapped or undone.
+Nodes go first, then every other program, and then `kedge upgrade`. At level 5 either build's tellers and commands work with either build's nodes, so the first two steps can be undone.
 
 After the switch, members put a timing before their replies, which an old teller takes for a broken link. That is kept on purpose. An old teller cannot read an entry that has travelled, so it is better that it answers 503 to everything than that it half works.
 
@@ -45,3 +45,15 @@ The real 4a168be5 made [a frozen ledger](../../testing/frozen/README.md). `test_
 | The switch | 442 | 242 | 206 | 175 | 169 | 107 | 3,342 |
 
 It took 153 s. Every call succeeded, every resend got its first ids from whichever build then ran, every balance ended as it began, and the audit passed.
+
+`testing.review.keyed.rolling` did the same with `kedge roll`, two tellers and 200 payments a second, and then replaced two machines and the tokens. All 40,151 payments were credited once. **Its waits show nothing:** at a load average of 155, the p99 was 6.8 s before the roll began and 8.5 s at worst. So B64's limit of 1.5 s was not met, and needs release builds on a quiet machine.
+
+| Each was run once, by hand | Result |
+|---|---|
+| Each build's teller, relay, healer and 19 commands, with the other's nodes | All worked, and gave the recorded answers. |
+| Each build's Python client, with the other's nodes and teller | A payment by nonce and a read worked. |
+| 4a168be5 restoring a backup that this build made at level 5 | It restored and served. |
+| 4a168be5's programs after the switch | The teller answered 503 and paid nothing. The relay, `audit` and `events` said that they were too old. `status` and `pay` still worked. |
+| `test_level_5.py` on 594fa110 | Both tests failed. It took `remote_debits` at level 5, and could not rebuild a shard from the release's store. |
+
+The TypeScript client was not run with an old teller.

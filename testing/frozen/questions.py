@@ -132,7 +132,12 @@ def teller_statement(ledger: Ledger, account: str, cursor: str) -> list[Json]:
 
 def teller_events(ledger: Ledger, cursor: str, count: int) -> list[Json]:
     """An event's id is a cursor too, but receivers of webhooks know a repeat by it."""
-    return pages(ledger, "events", "events", cursor)[:count]
+    found = pages(ledger, "events", "events", cursor)[:count]
+    for it in found:
+        if it["type"] == "transfer.declined" and "step" in it["data"]:
+            # 4a168be5 called an entry's declined step its `leg`.
+            it["data"]["leg"] = it["data"]["step"]
+    return found
 
 
 QUESTIONS: dict[str, Callable[..., Json]] = {

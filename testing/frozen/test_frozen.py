@@ -94,7 +94,12 @@ class TestPaying:
 
         with (ledger.folder / "payouts.csv").open("a") as file:
             file.write("101,2,5000,2027-02/e18\n")
-        report = ledger.ask("pay --file payouts.csv --key owner.key")
+        command = "pay --file payouts.csv --key owner.key"
+        if ledger.release == "4a168be5":
+            # Its payer has also paid under a reference that the file lacks.
+            assert "nothing was sent" in ledger.refusal(command)
+            command += " --run january"
+        report = ledger.ask(command)
         assert (report["paid"], report["paid_earlier"], report["left"]) == (1, 5, 0)
         assert ledger.balance(101) == int(before[101]["balance"]) - 5000
 
