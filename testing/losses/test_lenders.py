@@ -5,11 +5,11 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from testing.open_bugs.caller import Caller
+from testing.open_bugs.cut_off_shard import cut_off_from
 from testing.open_bugs.deployed import Deployed
 from testing.open_bugs.dev import Dev
 from testing.open_bugs.ledger import members
 from testing.open_bugs.site import Site
-from testing.open_bugs.test_rebuilds import cut_off_from
 from testing.open_bugs.test_rights import OTHER_LANES
 from testing.open_bugs.waiting import eventually
 
