@@ -38,16 +38,13 @@ def terms(payer: int | str, payee: int | str, amount: int, **more: Json) -> dict
 class Caller:
     """Sends a request again after 429, any 5xx or no answer, for up to `patience_s`."""
 
-    def __init__(
-        self, address: str, token: str, patience_s: float = TIMEOUT_S, root: str = "/v1"
-    ) -> None:
+    def __init__(self, address: str, token: str, patience_s: float = TIMEOUT_S) -> None:
         self.address = address
         self.token = token
         self.patience_s = patience_s
-        self.root = root
 
     def trying_for(self, seconds: float) -> "Caller":
-        return Caller(self.address, self.token, seconds, self.root)
+        return Caller(self.address, self.token, seconds)
 
     def call(self, method: str, path: str, body: Json = None, key: str = "") -> Answer:
         deadline = time.monotonic() + self.patience_s
@@ -83,7 +80,7 @@ class Caller:
             body = json.dumps(body).encode()
         try:
             with closing(HTTPConnection(self.address, timeout=TIMEOUT_S)) as connection:
-                connection.request(method, f"{self.root}/{path}", body, headers)
+                connection.request(method, f"/v1/{path}", body, headers)
                 response = connection.getresponse()
                 text = response.read()
         except (OSError, HTTPException) as error:

@@ -1,14 +1,9 @@
 """Machines whose wall clocks are wrong."""
 
-import datetime
 import subprocess
 
 from .ledger import Ledger
 from .site import ROOT
-
-
-def now() -> str:
-    return datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
 def restart_with_clock(ledger: Ledger, name: str, offset_s: int) -> None:

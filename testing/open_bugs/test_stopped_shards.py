@@ -99,3 +99,14 @@ def test_a_refunds_cancelled_key_gives_its_outcome_while_the_legs_shard_is_stopp
         ledger.kill(*members(0))
     answer = ledger.teller.trying_for(5).post(path, refund, "second")
     promise(answer.code == 200, answer)
+
+
+@open_bug("X19")
+def test_an_account_can_be_closed_while_another_shard_is_stopped(site, trigger):
+    ledger = Dev(site, shards=2)
+    account = ledger.open(shard=0)
+    if trigger:
+        ledger.kill(*members(1))
+    teller = ledger.teller.trying_for(0) if trigger else ledger.teller
+    closed = teller.update(account, closed=True, timeout_ms=8000)
+    promise(closed.code == 200, closed)

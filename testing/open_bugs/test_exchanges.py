@@ -1,4 +1,4 @@
-"""Closing the books of a period, or of an account."""
+"""What statements and events say of an exchange."""
 
 from .caller import terms
 from .dev import Dev
@@ -43,3 +43,17 @@ def test_no_credit_follows_the_event_that_an_account_is_closed(site, trigger):
     # A slow machine can be too late with the closing, and then gets longer.
     proofs_ms = [500, 1000, 2000, 4000, 8000, 16000] if trigger else [500]
     promise("transfer.credited" not in map(last_event, proofs_ms), "the last event is a credit")
+
+
+@open_bug("X4")
+def test_a_statement_names_the_dealer_of_an_exchange_that_needed_a_till(site, trigger):
+    ledger = Dev(site)
+    dollars, euros = ledger.open(1000), ledger.open(currency="EUR")
+    dealer = ledger.issuer("EUR") if trigger else ledger.open(1000, "EUR")
+    exchange = {
+        "sell": terms(dollars, ledger.open(), 11, currency="USD"),
+        "buy": terms(dealer, euros, 10, currency="EUR"),
+    }
+    assert ledger.teller.post("exchanges", exchange).ok()["status"] == "credited"
+    line = ledger.teller.get(f"accounts/{euros}/statement").ok()["lines"][-1]
+    promise(dealer in line.values(), (dealer, line))
