@@ -3,11 +3,14 @@
 //! A block that has no room for a busy payer's batch usually has some for a small one. So that refusal
 //! pauses only the busy payers, and their batches shrink until one no longer fills a block by itself.
 
+mod uplink;
+
 use std::time::Duration;
 
 use kedge_ledger::MAX_BATCH;
 use kedge_service::{Overload, Refusal};
 
+use self::uplink::Uplink;
 use crate::Time;
 
 /// The shortest pause, and the longest that a member's word can cause.
@@ -23,6 +26,7 @@ pub(crate) struct Congestion {
     /// Whether the last refusal was for load, which fewer reads would ease.
     is_for_load: bool,
     has_succeeded: bool,
+    pub(crate) uplink: Uplink,
 }
 
 impl Default for Congestion {
@@ -34,6 +38,7 @@ impl Default for Congestion {
             busy_weight: MAX_BATCH as u64,
             is_for_load: false,
             has_succeeded: true,
+            uplink: Uplink::default(),
         }
     }
 }

@@ -49,6 +49,7 @@ pub(crate) struct Submission {
     route: Route,
     lane: Lane,
     items: Vec<ItemId>,
+    length_bytes: u64,
 }
 
 /// A batch that has no lane yet.
@@ -59,6 +60,7 @@ struct Draft {
     requests: Vec<KeyedRequest>,
     /// Whether a task ends with its acknowledgement.
     is_awaited: bool,
+    length_bytes: u64,
 }
 
 impl Outboxes {
@@ -114,7 +116,10 @@ impl Teller {
             return false;
         }
         let opens_at = if queue.len() >= MAX_BATCH { Time::ZERO } else { *next_batch };
-        let (is_busy, view) = (self.is_busy(route), self.shard(route.shard));
+        let (now, is_busy, view) = (self.now, self.is_busy(route), self.shard(route.shard));
+        if view.congestion.uplink.room_bytes(now).is_none() {
+            return false;
+        }
         let due = opens_at.max(view.leader.paused_until).max(view.congestion.opens_at(is_busy));
         if due > self.now {
             self.wake_by(due);
@@ -133,7 +138,9 @@ impl Teller {
             }
             return false;
         };
-        let Draft { seen: Some(seen), items, requests, is_awaited } = self.draft(route) else {
+        let Draft { seen: Some(seen), items, requests, is_awaited, length_bytes } =
+            self.draft(route)
+        else {
             self.lanes.keep(route, lane);
             return false;
         };
@@ -149,9 +156,10 @@ impl Teller {
         let is_lazy = !is_awaited && route.own.is_none() && outbox.queue.is_empty();
         let (ledger, level, view) = (self.genesis.id(), self.level, self.shard(route.shard));
         view.ticks.has_batch = true;
+        view.congestion.uplink.note_sent(length_bytes);
         let (seat, is_relayed) = (view.leader.seat, view.leader.is_relay());
         let batch = Box::new(Unsigned { ledger, level, requests, key, is_relayed, is_lazy });
-        let purpose = Purpose::Submission(Submission { route, lane, items });
+        let purpose = Purpose::Submission(Submission { route, lane, items, length_bytes });
         self.ask(route.shard, seat, Question::Submit(batch), purpose);
         true
     }
@@ -162,7 +170,9 @@ impl Teller {
         let is_busy = self.is_busy(route);
         let most_weight = self.shard(route.shard).congestion.most_weight(is_busy);
         let most_weight = most_weight.min(limits.block_operations / 2);
-        let most_bytes = MAX_REQUESTS_BYTES.min(limits.block_bytes / 2);
+        let now = self.now;
+        let room_bytes = self.shard(route.shard).congestion.uplink.room_bytes(now).unwrap_or(0);
+        let most_bytes = MAX_REQUESTS_BYTES.min(limits.block_bytes / 2).min(room_bytes);
         let mut queue = std::mem::take(&mut self.outboxes.0.entry(route).or_default().queue);
         let (mut draft, mut weight, mut bytes) = (Draft::default(), 1, ENVELOPE_BYTES);
         draft.requests.reserve(queue.len().min(MAX_BATCH));
@@ -186,6 +196,7 @@ impl Teller {
             draft.seen = Some(Seen { height: seen.height.min(clearance.seen.height), ..seen });
             draft.requests.push(KeyedRequest { epoch: clearance.epoch, ..request });
             draft.items.push(id);
+            draft.length_bytes = bytes;
             draft.is_awaited |= item.wait_for == WaitFor::Acknowledged;
             item.in_doubt += 1;
         }
@@ -196,12 +207,15 @@ impl Teller {
     pub(crate) fn handle_submitted(
         &mut self,
         shard: ShardId,
-        Submission { route, lane, items }: Submission,
+        Submission { route, lane, items, length_bytes }: Submission,
         took: Duration,
         response: Response,
     ) {
         let outbox = self.outboxes.0.entry(route).or_default();
         (outbox.in_flight, outbox.round_trip) = (outbox.in_flight - 1, took);
+        let (now, is_lost) =
+            (self.now, matches!(response, None | Some(Err(kedge_service::Failure::Unknown))));
+        self.shard(shard).congestion.uplink.note_end(now, length_bytes, took, is_lost);
         let moved_on = |nonce| Lane { next: OrderId { nonce, ..lane.next }, is_known: true };
         match response {
             Some(Ok(Reply::Batch(BatchAnswer { next_nonce, ran: Some(ran) })))
@@ -235,7 +249,7 @@ impl Teller {
             }
             Some(Err(kedge_service::Failure::Refused(refusal))) => {
                 self.note_no_effect(&items);
-                self.handle_refusal(Submission { route, lane, items }, refusal);
+                self.handle_refusal(Submission { route, lane, items, length_bytes }, refusal);
             }
             _ => {
                 self.counters.count(Event::BatchesUnknown);
@@ -246,7 +260,11 @@ impl Teller {
     }
 
     /// The refusal is about the lane, or the shard.
-    fn handle_refusal(&mut self, Submission { route, lane, items }: Submission, refusal: Refusal) {
+    fn handle_refusal(
+        &mut self,
+        Submission { route, lane, items, .. }: Submission,
+        refusal: Refusal,
+    ) {
         let now = self.now;
         self.shard(route.shard).note_refusal(refusal);
         let failure = match (refusal, route.own) {

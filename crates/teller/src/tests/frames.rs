@@ -75,3 +75,30 @@ fn a_busy_account_keeps_no_other_waiting_for_a_third_member() {
         matches!(&rig.answers[&busy][0], Answer::Account(it) if it.account.balance == Amount(1))
     );
 }
+
+/// A batch of over 100 KB takes too long to upload, and is never answered.
+#[test]
+fn a_large_call_is_paid_over_a_link_that_carries_only_small_batches_in_time() {
+    let mut rig = Rig::new();
+    rig.timeout = Duration::from_secs(25);
+    let wordy = |key: usize| {
+        let legs = [Payout { to: account(4), amount: Amount(1), reference: Reference::default() }];
+        let (from, key, metadata) = (account(2), Key::of(&key.to_le_bytes()), vec![b'a'; 1000]);
+        let payment =
+            Payment { from, key, currency: Currency::FIRST, legs, deadline: None, metadata };
+        Task::pay(payment).unwrap()
+    };
+    let call = rig.call((0..1000).map(wordy), WaitFor::Acknowledged);
+    let redirection = |node: NodeId| {
+        (node.seat() != Some(Seat::ALL[0])).then_some(Err(Refusal::NotLeader(Seat::ALL[0])))
+    };
+    let read = |node, request: &Request| match request {
+        Request::Bulk(Bulk::Watch { .. }) => redirection(node).or_else(|| honest(node, request)),
+        _ => honest(node, request),
+    };
+    rig.run(25_100, read, |node, batch| {
+        redirection(node).or(execute(node, batch).filter(|_| encoded_length(batch) <= 100_000))
+    });
+    let paid = rig.answers[&call].iter().filter(|it| matches!(it, Answer::Transfer(_)));
+    assert_eq!(paid.count(), 1000);
+}
