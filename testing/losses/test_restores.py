@@ -89,6 +89,21 @@ def test_logs_give_what_was_only_acknowledged_and_a_last_backup_with_no_store(si
     assert new.boot().node().balance(payee) == 700
 
 
+def test_a_last_backup_from_a_stale_store_says_that_it_may_be_short(site):
+    old = Deployed(site).init().boot()
+    (payee,) = old.open(1)
+    old.await_store()
+    with old.paused(*old.pids):
+        shutil.copytree(old.store, site.root / "stale")
+    old.pay(0, payee, 700)
+    old.kill_all()
+    shutil.rmtree(old.store)
+    (site.root / "stale").rename(old.store)
+    said = old.attempt("backup", "last", seconds=1).stderr
+    assert "a PARTIAL backup" in said
+    assert "may lack final payments" in said
+
+
 def test_a_restore_holds_no_shard_in_memory_for_logs_that_add_nothing_to_its_backup(site):
     assert bytes_for_data_folders(backed_up(site)) < SPARE_BYTES
 

@@ -176,6 +176,7 @@ export class Problem {
     readonly transfer?: Transfer,
     /** Where what is left of a pruned statement begins. */
     readonly keptFrom?: string,
+    readonly effect?: string,
   ) {}
 }
 
@@ -210,7 +211,8 @@ export function readProblem(json: unknown): Problem {
   const retryAfterMs = optional(Number, it.retry_after_ms);
   const transfer = optional(readTransfer, it.transfer);
   const keptFrom = optional(text, it.from);
-  return new Problem(text(it.reason), text(it.detail), text(it.outcome), retryAfterMs, transfer, keptFrom);
+  const effect = optional(text, it.effect);
+  return new Problem(text(it.reason), text(it.detail), text(it.outcome), retryAfterMs, transfer, keptFrom, effect);
 }
 
 export function readAccount(json: unknown): Account {

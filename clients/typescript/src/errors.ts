@@ -11,6 +11,8 @@ export class KedgeError extends Error {
     readonly key?: string,
     /** The key's outcome, if that is known. */
     readonly transfer?: Transfer,
+    /** What the key's request did, such as `paid`, if no more is left of it. */
+    readonly effect?: string,
   ) {
     super(`${reason}: ${detail}` + (key === undefined ? "" : ` (idempotency key ${JSON.stringify(key)})`));
     this.name = new.target.name;

@@ -55,7 +55,7 @@ export class Outcome<T extends Transfer | Hold | Account> {
     return this.#error(errors.TooLate, "too_late", "another call has used the key");
   }
 
-  #failure({ reason, detail, retryAfterMs }: Problem, mayBePaid: boolean): errors.KedgeError {
+  #failure({ reason, detail, retryAfterMs, effect }: Problem, mayBePaid: boolean): errors.KedgeError {
     if (reason === "key_reused") {
       return this.#error(errors.KeyReused, reason, detail);
     }
@@ -63,11 +63,11 @@ export class Outcome<T extends Transfer | Hold | Account> {
       return this.#error(errors.Pending, reason, detail);
     }
     const isUnknown = mayBePaid || retryAfterMs !== undefined;
-    return this.#error(isUnknown ? errors.Unknown : errors.Refused, reason, detail);
+    return this.#error(isUnknown ? errors.Unknown : errors.Refused, reason, detail, effect);
   }
 
-  #error(kind: typeof errors.KedgeError, reason: string, detail: string): errors.KedgeError {
-    return new kind(reason, detail, this.#key, this.#transfer);
+  #error(kind: typeof errors.KedgeError, reason: string, detail: string, effect?: string): errors.KedgeError {
+    return new kind(reason, detail, this.#key, this.#transfer, effect);
   }
 }
 

@@ -62,12 +62,18 @@ pub(crate) struct Particulars<'a> {
     /// A sub-account's parent and label.
     parent: Option<AccountId>,
     label: Option<String>,
+    /// Its ceiling.
+    #[serde(with = "As::<Option<DisplayFromStr>>")]
+    max: Option<Amount>,
+    remote_debits: bool,
+    /// Whether it is a lane that can have the ledger make money.
+    credit: bool,
 }
 
 impl<'a> Particulars<'a> {
     pub(crate) const HEADER: &'static str = "account,balance,nonce,currency,owner,name_hash,frozen,\
         closed,role,lent,limit,hold_payer,hold_payee,hold_expires_us,own_balance,till_of,\
-        parent,label";
+        parent,label,max,remote_debits,credit";
 
     pub(crate) fn new(holder: &Holder, currencies: &'a Currencies) -> Self {
         let (id, account) = (holder.id, &holder.account);
@@ -92,6 +98,9 @@ impl<'a> Particulars<'a> {
             till_of: account.till().map(|till| till.source),
             parent,
             label: label.map(|label| label.to_string()),
+            max: terms.role.max(),
+            remote_debits: terms.remote_debits,
+            credit: terms.role.rights().credit,
         };
         match terms.role {
             Role::Plain if plain.till_of.is_some() => Self { role: "till", ..plain },
@@ -129,6 +138,35 @@ impl Display for Particulars<'_> {
         write!(out, "{frozen},{closed},{role},{lent},{limit},")?;
         write!(out, "{},{},{},", cell(hold_payer), cell(hold_payee), cell(hold_expires_us))?;
         write!(out, "{},{},", self.own_balance, cell(&self.till_of))?;
-        write!(out, "{},{}", cell(&self.parent), cell(&self.label))
+        write!(out, "{},{},", cell(&self.parent), cell(&self.label))?;
+        write!(out, "{},{},{}", cell(&self.max), self.remote_debits, self.credit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last three cells of its line, which must be those of its JSON.
+    fn last_terms(role: Role, remote_debits: bool) -> String {
+        let mut account = Account::new(PublicKey([1; 32]), Amount(5));
+        (account.terms.role, account.terms.remote_debits) = (role, remote_debits);
+        let holder = Holder { id: AccountId::TREASURY, account, held: Amount::ZERO };
+        let currencies = Currencies::default();
+        let particulars = Particulars::new(&holder, &currencies);
+        let (line, json) = (particulars.to_string(), serde_json::to_value(&particulars).unwrap());
+        assert_eq!(line.split(',').count(), Particulars::HEADER.split(',').count());
+        let max = json["max"].as_str().unwrap_or_default();
+        let terms = format!("{max},{},{}", json["remote_debits"], json["credit"]);
+        assert!(line.ends_with(&terms), "{line}");
+        terms
+    }
+
+    #[test]
+    fn an_export_shows_a_ceiling_an_opt_in_and_the_right_to_make_money() {
+        assert_eq!(last_terms(Role::Plain, false), ",false,false");
+        assert_eq!(last_terms(Role::Capped { max: Amount(777) }, true), "777,true,false");
+        let lender = Role::Officer(Rights { credit: true, ..Rights::default() });
+        assert_eq!(last_terms(lender, false), ",false,true");
     }
 }

@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    Acceptance,
+    Acceptance, OldKeys,
     handover::{self, Callers, Handover},
     links::{Links, Riders},
     server::set_busy,
@@ -44,6 +44,7 @@ pub struct Handle {
     pub(crate) riders: Arc<Riders>,
     /// See [`Acceptance::required_prefix`].
     pub(crate) key_prefix: Option<Arc<str>>,
+    pub(crate) old_keys: Option<Arc<OldKeys>>,
 }
 
 #[derive(Debug, Default)]
@@ -101,7 +102,8 @@ impl Handle {
         let setup = Setup { genesis, map, keyring, accepts_restore, seed: rand::random() };
         let mut teller = Teller::new(setup);
         teller.handle_level(client.known_roster().level());
-        if let Some(old_keys) = old_keys {
+        let old_keys = old_keys.map(Arc::new);
+        if let Some(old_keys) = old_keys.clone() {
             teller.refuse_old_keys(move |key| old_keys.refusal(key));
         }
         let (inbox, messages) = mpsc::unbounded_channel();
@@ -123,7 +125,7 @@ impl Handle {
         };
         let riders = driver.links.riders.clone();
         for_loop.spawn(driver.run(messages));
-        Self { inbox, vitals, riders, key_prefix }
+        Self { inbox, vitals, riders, key_prefix, old_keys }
     }
 
     /// Makes a call. Dropping the future does not take the call back.

@@ -6,22 +6,29 @@
 use std::{
     fs::File,
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::{ClusterFile, FileError};
-use kedge_ledger::{Genesis, ScopedKey};
+use kedge_ledger::{Genesis, Key, Nonce, OrderId, ScopedKey, Transfer};
 use kedge_service::{Fingerprint, Usage};
-use kedge_teller::Failure;
+use kedge_teller::{Effect, Failure, Reckoning};
 
 const KEY_BYTES: usize = size_of::<OldKey>();
 /// A lookup reads one page for each of a key's two forms.
 const PAGE_BYTES: u64 = 4096;
 
-/// 15 bytes of a key's hash, and then its [`Usage`]. In a teller's file, an entry that only set out has
-/// an unknown outcome, and no key has the usage of a decision.
+/// The tags of entries that stand for no used key, but for something that the backup lacks.
+const LOST_REQUEST: u8 = 8;
+const LOST_PAYMENT: u8 = 9;
+/// Where a lost payment's entry has its nonce, in place of the end of a hash.
+const NONCE_BYTES: Range<usize> = 10..KEY_BYTES - 1;
+
+/// 15 bytes of a key's hash, and then a tag: its [`Usage`] or its [`Effect`]. In a teller's file, no key has
+/// the usage of a decision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct OldKey(pub [u8; 16]);
 
@@ -44,6 +51,39 @@ impl OldKey {
         Self::of(group, &check.to_le_bytes(), usage)
     }
 
+    /// The entry by which a refund is found from its leg's id, which does not name the scope of its `key`.
+    pub fn of_refund(leg: OrderId, key: Key) -> Self {
+        Self::derived(&("refund", leg, key))
+    }
+
+    /// The entry for a lost request that worked out its amounts. If its scope `is_lost` too, that comes back
+    /// under another number, and only in the same bucket.
+    pub fn of_lost_request(id: ScopedKey, is_lost: bool) -> Self {
+        let scope = if is_lost { id.scope.bucket().get() } else { id.scope.get() };
+        Self::derived(&("lost request", is_lost, scope, id.key)).tagged(LOST_REQUEST)
+    }
+
+    /// The entry for a lost payment whose key is not known.
+    pub fn of_lost_payment(it: &Transfer) -> Self {
+        Self::of_terms((it.payer, it.payee, it.reference), it.nonce)
+    }
+
+    fn of_terms(terms: Reckoning, Nonce(nonce): Nonce) -> Self {
+        let mut entry = Self::derived(&("lost payment", terms)).tagged(LOST_PAYMENT);
+        let nonce = nonce.min((1 << (8 * NONCE_BYTES.len())) - 1).to_be_bytes();
+        entry.0[NONCE_BYTES].copy_from_slice(&nonce[nonce.len() - NONCE_BYTES.len()..]);
+        entry
+    }
+
+    /// No account has the number that this begins with.
+    fn derived(content: &impl BorshSerialize) -> Self {
+        Self::of(
+            u64::MAX,
+            &borsh::to_vec(content).expect("writing to memory cannot fail"),
+            Usage::Done,
+        )
+    }
+
     fn of(number: u64, rest: &[u8], usage: Usage) -> Self {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&number.to_le_bytes()).update(rest);
@@ -53,8 +93,40 @@ impl OldKey {
     }
 
     /// The entry for the same key with another `usage`.
-    pub fn with(mut self, usage: Usage) -> Self {
-        self.0[KEY_BYTES - 1] = usage as u8;
+    pub fn with(self, usage: Usage) -> Self {
+        self.tagged(usage as u8)
+    }
+
+    /// The entry for the same key with another `effect`.
+    pub fn having(self, effect: Effect) -> Self {
+        match effect {
+            Effect::NoEffect => self.with(Usage::Spent),
+            Effect::CarriedOut => self.with(Usage::Done),
+            Effect::Unknown => self.with(Usage::SetOut),
+            Effect::Paid => self.tagged(5),
+            Effect::Returned => self.tagged(6),
+            Effect::PartlyReturned => self.tagged(7),
+        }
+    }
+
+    /// What its key's request did, if it stands for a key.
+    pub fn effect(self) -> Option<Effect> {
+        Effect::BY_PRECEDENCE.into_iter().find(|&it| self.having(it) == self)
+    }
+
+    /// Whether it stands for a lost request or payment.
+    pub fn is_of_loss(self) -> bool {
+        matches!(self.tag(), LOST_REQUEST | LOST_PAYMENT)
+    }
+
+    /// Its last byte.
+    pub fn tag(self) -> u8 {
+        self.0[KEY_BYTES - 1]
+    }
+
+    /// The same with another last byte.
+    pub fn tagged(mut self, tag: u8) -> Self {
+        self.0[KEY_BYTES - 1] = tag;
         self
     }
 
@@ -133,31 +205,49 @@ impl OldKeys {
     /// Why a teller must not take `id`, if it must not.
     pub(crate) fn refusal(&self, id: ScopedKey) -> Option<Failure> {
         let forms = [Usage::SetOut, Usage::Done].map(|usage| OldKey::new(id, usage));
-        let found = forms.into_iter().filter_map(|it| self.refusal_of(it));
-        // Of two uses of one key, the one that is likelier to have been carried out counts.
-        found.min_by_key(|it| match it {
-            Failure::DoneBeforeRestore => 0,
-            Failure::SpentBeforeRestore => 2,
-            _ => 1,
-        })
+        self.refusal_among(&forms)
     }
 
-    fn refusal_of(&self, sought: OldKey) -> Option<Failure> {
-        let number =
-            self.firsts.partition_point(|first| first.hash() <= sought.hash()).checked_sub(1)?;
-        let Ok(page) = self.page(number as u64).inspect_err(|error| {
-            tracing::error!(%error, "cannot read {}", Self::NAME);
-        }) else {
-            return Some(Failure::Unavailable(None));
+    /// Whether a lost request that worked out its amounts had the key `id`, or may have.
+    pub(crate) fn has_lost_request(&self, id: ScopedKey) -> Result<bool, Failure> {
+        let has = |is_lost| self.find(OldKey::of_lost_request(id, is_lost));
+        Ok(has(false)?.is_some() || has(true)?.is_some())
+    }
+
+    /// The nonce of the last lost payment with this payer, payee and reference.
+    pub(crate) fn last_lost(&self, terms: Reckoning) -> Result<Option<Nonce>, Failure> {
+        let sought = OldKey::of_terms(terms, Nonce(u64::MAX));
+        let is_alike = |it: &OldKey| it.0[..NONCE_BYTES.start] == sought.0[..NONCE_BYTES.start];
+        let nonce =
+            |it: OldKey| it.0[NONCE_BYTES].iter().fold(0, |sum, &it| sum << 8 | u64::from(it));
+        Ok(self.last_up_to(sought)?.filter(is_alike).map(nonce).map(Nonce))
+    }
+
+    fn refusal_among(&self, forms: &[OldKey]) -> Option<Failure> {
+        let mut effects = Vec::new();
+        for &form in forms {
+            match self.find(form) {
+                Ok(found) => effects.extend(found.map(|it| it.effect().unwrap_or(Effect::Unknown))),
+                Err(failure) => return Some(failure),
+            }
+        }
+        Effect::BY_PRECEDENCE.into_iter().find(|it| effects.contains(it)).map(Failure::OldKey)
+    }
+
+    fn find(&self, sought: OldKey) -> Result<Option<OldKey>, Failure> {
+        Ok(self.last_up_to(sought)?.filter(|it| it.hash() == sought.hash()))
+    }
+
+    fn last_up_to(&self, sought: OldKey) -> Result<Option<OldKey>, Failure> {
+        let is_early = |it: &OldKey| it.hash() <= sought.hash();
+        let Some(number) = self.firsts.partition_point(is_early).checked_sub(1) else {
+            return Ok(None);
         };
-        let found = page.into_iter().find(|it| it.hash() == sought.hash())?;
-        Some(if found == sought.with(Usage::Done) {
-            Failure::DoneBeforeRestore
-        } else if found == sought.with(Usage::Spent) {
-            Failure::SpentBeforeRestore
-        } else {
-            Failure::UnknownBeforeRestore
-        })
+        let page = self.page(number as u64).map_err(|error| {
+            tracing::error!(%error, "cannot read {}", Self::NAME);
+            Failure::Unavailable(None)
+        })?;
+        Ok(page.into_iter().take_while(is_early).last())
     }
 
     fn check(file: File, mark: [u8; 6]) -> io::Result<Self> {
@@ -184,7 +274,7 @@ impl OldKeys {
 
 #[cfg(test)]
 mod tests {
-    use kedge_ledger::{Key, testing::account};
+    use kedge_ledger::testing::account;
 
     use super::*;
 
@@ -207,11 +297,7 @@ mod tests {
         let mark = *blake3::hash(bytes).as_bytes().first_chunk().unwrap();
 
         let keys = open(bytes, mark).unwrap();
-        let failures = [
-            Failure::SpentBeforeRestore,
-            Failure::DoneBeforeRestore,
-            Failure::UnknownBeforeRestore,
-        ];
+        let failures = [Effect::NoEffect, Effect::CarriedOut, Effect::Unknown].map(Failure::OldKey);
         for number in 0..9000 {
             assert_eq!(keys.refusal(id(1, number)), Some(failures[number as usize % 3]));
             assert_eq!(keys.refusal(id(2, number)), None);

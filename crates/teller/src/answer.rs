@@ -8,7 +8,7 @@ use kedge_ledger::{
 use kedge_service::{Executed, HoldPage, Holder, Mark, Recorded, Refusal};
 use smallvec::SmallVec;
 
-use crate::{Content, FoundLeg, HoldReport, Refunds, Unrefundable, limits::Limit};
+use crate::{Content, Effect, FoundLeg, HoldReport, Refunds, Unrefundable, limits::Limit};
 
 /// What came of one task.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -292,21 +292,18 @@ pub enum Failure {
          `kedge teller accept-restore`"
     )]
     Restored,
-    /// The backup that this ledger was restored from has the effects of this key's request.
+    /// The backup that this ledger was restored from has this key.
+    #[error("this key was used before the ledger was restored, by a request that {0}")]
+    OldKey(Effect),
+    /// The request works out its amounts, and may be one that a restore has lost.
     #[error(
-        "a request with this key was carried out before the ledger was restored; do not repeat it \
-         under another key, unless the old ledger's statement shows that its payee's shard returned it"
+        "a request like this one was lost in the restore, and would now come to other amounts; send \
+         what it paid as fixed amounts, with the same key"
     )]
-    DoneBeforeRestore,
-    /// That backup has the key of an entry that set out from its first shard, and lacks the decision.
-    #[error(
-        "an entry with this key set out before the ledger was restored, and its outcome is unknown; \
-         repeat it under another key only if the old ledger's statement shows that it was declined"
-    )]
-    UnknownBeforeRestore,
-    /// That backup has the key as declined or cancelled.
-    #[error("this key was used up before the ledger was restored, by a request that had no effect")]
-    SpentBeforeRestore,
+    LostAmounts,
+    /// The key is used, and its block is pruned or lost.
+    #[error("this key's block is no longer kept. It was used by a request that {0}")]
+    Forgotten(Effect),
     /// The shard refused for good.
     #[error(transparent)]
     Refused(Refusal),
@@ -319,6 +316,15 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// What a list from an index says of an opening's key.
+    #[expect(non_upper_case_globals, reason = "it is matched as a variant is")]
+    pub(crate) const DoneBeforeRestore: Self = Self::OldKey(Effect::CarriedOut);
+
+    /// What the key's request did, if the failure is that no more is left of it.
+    pub fn effect(self) -> Option<Effect> {
+        if let Self::OldKey(effect) | Self::Forgotten(effect) = self { Some(effect) } else { None }
+    }
+
     /// Whether to send the same task again.
     pub fn is_transient(self) -> bool {
         matches!(self, Self::DestinationBusy | Self::Full(_) | Self::Unavailable(_) | Self::Unknown)

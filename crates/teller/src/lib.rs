@@ -29,6 +29,7 @@ mod content;
 mod credits;
 mod debits;
 mod dense;
+mod effect;
 mod fingerprint;
 mod follow;
 mod inquiry;
@@ -54,9 +55,11 @@ mod ticks;
 pub use answer::{Answer, Failure, LegStatus, Status, Transfer, TransferId};
 pub use calls::{Answers, CallId};
 pub use content::Content;
+pub use effect::Effect;
 pub use kedge_service::Till;
 pub use kind::{Kind, pays_back, refund_key, refund_position, refunded_leg};
 pub use lanes::{Custodian, Keyring};
+pub use likeness::{Reckoning, reckoning};
 pub use marked::{FullId, Marked, OtherLedger};
 pub use procedure::{
     Adjustment, BadEntry, Capture, Captured, Change, CreditLine, Ending, FoundLeg, HoldId,

@@ -7,13 +7,13 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_ledger::{
-    AccountId, Amount, Digest, Key, KeyedRequest, Leg, OrderId, Reference, ScopedKey, Spelling,
-    Step, Timestamp,
+    AccountId, Amount, Digest, Key, KeyedRequest, Leg, Measure, OrderId, Reference, ScopedKey,
+    Spelling, Step, StepSet, Timestamp,
 };
 use kedge_service::{Executed, refund_claim};
 
 use crate::{
-    Capture, Change, Failure, Keyed, Teller,
+    Capture, Change, Failure, Keyed, Task, Teller,
     calls::{Item, ItemId},
     fingerprint::Fingerprint,
     inquiry::Topic,
@@ -32,6 +32,8 @@ pub(crate) struct Likeness {
     pub(crate) key: Key,
     pub(crate) spelling: Option<Spelling>,
     pub(crate) fingerprint: Option<Fingerprint>,
+    /// An entry's steps that work out their amounts.
+    reckoned: Vec<Reckoning>,
     fits: Arc<dyn Fn(&Executed) -> bool + Send + Sync>,
 }
 
@@ -108,7 +110,8 @@ impl Likeness {
             step
         };
         let ours = Vec::from_iter(steps.iter().map(timeless));
-        Self::new(keyed, move |request| request.steps.iter().map(timeless).eq(ours.iter().copied()))
+        let fits = move |it: &KeyedRequest| it.steps.iter().map(timeless).eq(ours.iter().copied());
+        Self { reckoned: steps.iter().filter_map(reckoning).collect(), ..Self::new(keyed, fits) }
     }
 
     pub(crate) fn of_refund(
@@ -157,7 +160,7 @@ impl Likeness {
     ) -> Self {
         let (key, metadata) = (keyed.key, keyed.metadata.clone());
         let fits = Arc::new(move |it: &Executed| it.request.metadata == metadata && fits(it));
-        Self { key, spelling: None, fingerprint: None, fits }
+        Self { key, spelling: None, fingerprint: None, reckoned: Vec::new(), fits }
     }
 
     fn with_terms(self, keyed: &Keyed, terms: &impl borsh::BorshSerialize) -> Self {
@@ -169,6 +172,30 @@ impl Likeness {
         let both = self.fingerprint.zip(Fingerprint::of(&executed.request));
         executed.request.id.key != self.key
             || ((self.fits)(executed) && both.is_none_or(|(ours, its)| ours.has_terms_of(its)))
+    }
+}
+
+/// The payer, payee and reference of a payment whose amount is worked out from balances.
+pub type Reckoning = (AccountId, AccountId, Reference);
+
+/// That of `step`, if it is such a payment.
+pub fn reckoning(step: &Step) -> Option<Reckoning> {
+    match *step {
+        Step::Compute { measure: Measure::Exactly | Measure::Forced, less: StepSet(0), .. } => None,
+        Step::Compute { leg, .. } => Some((leg.payer, leg.payee, leg.reference)),
+        Step::Sweep { payer, payee, reference, .. } => Some((payer, payee, reference)),
+        _ => None,
+    }
+}
+
+impl Task {
+    /// Its caller's payments whose amounts are worked out from balances.
+    pub fn reckonings(&self) -> Vec<Reckoning> {
+        match &self.0 {
+            Work::Write(request) => request.steps.iter().filter_map(reckoning).collect(),
+            Work::Run(it) => it.likeness.iter().flat_map(|it| &it.reckoned).copied().collect(),
+            _ => Vec::new(),
+        }
     }
 }
 

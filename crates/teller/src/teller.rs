@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_ledger::{
-    BucketId, BucketMap, EncodedRequests, Genesis, Height, Input, LedgerId, Level, NodeId,
-    Requests, ScopedKey, Seat, SecretKey, ShardId, Timestamp,
+    BucketId, BucketMap, EncodedRequests, Genesis, Height, Input, LedgerId, Leg, Level, NodeId,
+    Requests, ScopedKey, Seat, SecretKey, ShardId, Step, Timestamp,
 };
 use kedge_service::{Counters, Naming, Refusal, Reply, Request, Timing};
 use rand::SeedableRng;
@@ -19,12 +19,14 @@ use crate::{
     dense::ByShard,
     follow::Unfinal,
     inquiry::{Entry, Inquiries, InquiryId, Topic},
+    key_of_payee,
     lanes::Lanes,
     leader::Leader,
     limits::Limit,
     procedure::Running,
     submit::{Outboxes, Submission},
     task::Work,
+    task::legs_of,
     ticks::{Frames, Ticks},
 };
 
@@ -415,14 +417,19 @@ impl Teller {
             // A list from an index has the keys of openings and of a leg's refunds too. An account's
             // name keeps it from being opened twice, and no old leg can be refunded.
             Work::Write(request)
-                if matches!(request.steps[..], [kedge_ledger::Step::Open { .. }]) =>
+                if let [Step::Open { .. } | Step::OpenChild { .. }, ..] = request.steps[..] =>
             {
                 None
             }
             Work::ReadOldKey { .. } => None,
             // A change may have been called off by its second key alone.
             Work::Write(request) if kedge_service::refund_claim(request).is_none() => {
-                request.keys().find_map(self.old_keys.as_ref()?)
+                let old_keys = self.old_keys.as_ref()?;
+                // A capture whose hold is gone is made again as a payment, and its payee may have made it.
+                let of_payee =
+                    |leg: &Leg| ScopedKey { key: key_of_payee(leg.payee, key.key), ..key };
+                let captures = legs_of(&request.steps).take(1).map(of_payee);
+                request.keys().chain(captures).find_map(old_keys)
             }
             _ => self.old_keys.as_ref()?(key),
         }

@@ -15,6 +15,8 @@ class KedgeError(Exception):
     """From a teller: the idempotency key of the payment that it is about."""
     transfer: "Transfer | None" = None
     """From a teller: the key's outcome, if that is known."""
+    effect: str | None = None
+    """From a teller: what the key's request did, such as `paid`, if no more is left of it."""
 
     def __init__(self, reason: str, detail: str, submission: "Submission | None" = None) -> None:
         super().__init__(reason, detail)

@@ -8,7 +8,7 @@ use std::fs::File;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_files::{create_folder, sync};
-use kedge_ledger::Header;
+use kedge_ledger::{Header, Level};
 
 use super::{
     folder::{Folder, Part},
@@ -34,7 +34,7 @@ struct Found {
 /// Writes into `scratch` the keys up to the block of `header`, from `blocks` and from earlier restores.
 pub(super) fn gather(
     (backup, scratch): (&Folder, &Folder),
-    (header, reach): (Header, Reach),
+    (header, reach, level): (Header, Reach, Level),
     blocks: &Blocks,
 ) -> Result<KeyList> {
     let (shard, last) = (header.shard(), header.height());
@@ -43,7 +43,7 @@ pub(super) fn gather(
         |it: &Found| it.header == header && it.list.read((&place, shard), |_, _| Ok(())).is_ok();
     let earlier = place.read(Part::Notes).ok().filter(is_sound);
 
-    let mut writer = KeysWriter::create(scratch, shard)?;
+    let mut writer = KeysWriter::create(scratch, shard, level)?;
     if let Some(earlier) = earlier {
         writer.take_list(earlier.list, (&place, shard))?;
     }

@@ -21,6 +21,7 @@ use super::{
     keys::KeyList,
     lost_with_keys::LOST_WITH_KEYS,
     notes::Notes,
+    reckoned::Reckoned,
     restrictions::{Change, Restrictions},
     survivors::{Blocks, Survivors},
 };
@@ -36,6 +37,7 @@ pub(super) struct Hindsight {
     pub(super) restrictions: Restrictions,
     /// More keys of the shards whose lists in the backup are not whole.
     pub(super) keys: Vec<(ShardId, KeyList)>,
+    pub(super) reckoned: Reckoned,
     in_flight: BTreeSet<OrderId>,
     /// It counts those that were added after the backup, and were given a bucket.
     shards: usize,
@@ -85,7 +87,8 @@ impl Hindsight {
             ends.push(format!("block {whole_to} of shard {shard}"));
             if !notes.has_every_key_of(shard) {
                 let reach = notes.reach((shard, anchors), &survivors.backups);
-                let list = found_keys::gather((backup, scratch), (last, reach), &blocks);
+                let list =
+                    found_keys::gather((backup, scratch), (last, reach, notes.level()), &blocks);
                 hindsight.keys.push((shard, list.with_context(context)?));
             }
         }
@@ -170,6 +173,7 @@ impl Hindsight {
                 payout_keys(body).for_each(|key| _ = tellers.remove(&key));
             }
         }
+        self.reckoned.take(block);
         self.list_legs_of_entries(block, has_anchor, &tellers, lost)?;
         let (height, mut next) = (block.header.height(), Some(0));
         while let Some(first) = next {

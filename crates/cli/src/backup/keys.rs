@@ -1,5 +1,5 @@
 //! The idempotency keys in a backup: those of each shard's window and [reach](Reach), so that none is
-//! paid again after a restore. After the magic, a shard's file has each key with its block.
+//! paid again after a restore. After the magic, a shard's file has each [`Row`] with its block.
 
 use std::{
     collections::HashSet,
@@ -11,8 +11,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::{Client, Error};
-use kedge_ledger::{Height, NodeId, Outcome, Place, Record, ShardId};
-use kedge_service::{Counter, MAX_LISTED_BLOCKS, Readiness, Refusal, Status, Usage};
+use kedge_ledger::{Height, Level, NodeId, Place, Record, ShardId};
+use kedge_service::{Counter, MAX_LISTED_BLOCKS, Readiness, Refusal, Status};
 use kedge_shard::{AnchoredBlock, BlockSettings, Settings};
 use kedge_teller_server::OldKey;
 use tokio::task::block_in_place;
@@ -21,6 +21,7 @@ use super::{
     feed::Feed,
     folder::{BUFFER_BYTES, Folder, MAGIC, Part},
     reach::Reach,
+    rows::{Note, Row, Tracer},
     statuses,
 };
 
@@ -36,16 +37,16 @@ pub(super) struct KeyList {
 }
 
 impl KeyList {
-    /// Gives `take` each key. It fails at the end if the file is not the one that was written.
+    /// Gives `take` each row. It fails at the end if the file is not the one that was written.
     pub(super) fn read(
         &self,
         (folder, shard): (&Folder, ShardId),
-        mut take: impl FnMut(Height, OldKey) -> io::Result<()>,
+        mut take: impl FnMut(Height, Row) -> io::Result<()>,
     ) -> Result<()> {
         let mut hasher = blake3::Hasher::new();
         folder.read_with(Part::Keys(shard), |file| {
             while !file.fill_buf()?.is_empty() {
-                let entry = <(Height, OldKey)>::deserialize_reader(file)?;
+                let entry = <(Height, Row)>::deserialize_reader(file)?;
                 entry.serialize(&mut hasher)?;
                 take(entry.0, entry.1)?;
             }
@@ -61,16 +62,17 @@ pub(super) struct KeysWriter {
     file: BufWriter<File>,
     path: PathBuf,
     hasher: blake3::Hasher,
-    /// Whether the last record opened an account.
-    follows_opening: bool,
-    /// Whether the last record sent an entry on from its first shard.
-    follows_departure: bool,
+    /// That of the ledger, which says which rows its backups may have.
+    level: Level,
+    tracer: Tracer,
+    /// Those of the last record.
+    rows: Vec<Row>,
     /// The blocks whose keys have come from another list.
     listed: HashSet<Height>,
 }
 
 impl KeysWriter {
-    pub(super) fn create(folder: &Folder, shard: ShardId) -> Result<Self> {
+    pub(super) fn create(folder: &Folder, shard: ShardId, level: Level) -> Result<Self> {
         let path = folder.path(Part::Keys(shard));
         let file = File::create(&path).with_context(|| format!("cannot write {}", path.display()));
         let mut file = BufWriter::with_capacity(BUFFER_BYTES, file?);
@@ -79,41 +81,33 @@ impl KeysWriter {
             file,
             path,
             hasher: blake3::Hasher::new(),
-            follows_opening: false,
-            follows_departure: false,
+            level,
+            tracer: Tracer::default(),
+            rows: Vec::new(),
             listed: HashSet::new(),
         })
     }
 
-    /// Takes a shard's records in order. An opening's key is left out: the account's name keeps it
-    /// from being made twice, and its resend must still give the account.
+    /// Takes a shard's records, each block's in order.
     pub(super) fn take(&mut self, height: Height, record: &Record) -> io::Result<()> {
-        let follows_opening =
-            std::mem::replace(&mut self.follows_opening, record.opening().is_some());
-        let follows_departure =
-            std::mem::replace(&mut self.follows_departure, Usage::is_departure(record));
-        let Some(requested) = record.requested() else {
-            let decision = Usage::of_decision(record);
-            return decision.map_or(Ok(()), |(id, it)| self.push(height, OldKey::new(id, it)));
-        };
-        let usage = match requested.outcome {
-            Outcome::Done { records: 1 } if follows_opening => return Ok(()),
-            _ if follows_departure => Usage::SetOut,
-            outcome => Usage::of_outcome(outcome),
-        };
-        self.push(height, OldKey::new(requested.id, usage))
+        let mut rows = std::mem::take(&mut self.rows);
+        self.tracer.take(record, &mut rows);
+        rows.drain(..).try_for_each(|row| self.push(height, row))?;
+        self.rows = rows;
+        Ok(())
     }
 
-    pub(super) fn push(&mut self, height: Height, key: OldKey) -> io::Result<()> {
-        (height, key).serialize(&mut self.hasher)?;
-        (height, key).serialize(&mut self.file)
+    pub(super) fn push(&mut self, height: Height, row: Row) -> io::Result<()> {
+        let Some(row) = row.at(self.level) else { return Ok(()) };
+        (height, row).serialize(&mut self.hasher)?;
+        (height, row).serialize(&mut self.file)
     }
 
     /// Takes a list that was made of whole blocks. A window then skips those.
     pub(super) fn take_list(&mut self, list: KeyList, place: (&Folder, ShardId)) -> Result<()> {
-        list.read(place, |height, key| {
+        list.read(place, |height, row| {
             self.listed.insert(height);
-            self.push(height, key)
+            self.push(height, row)
         })
     }
 
@@ -133,6 +127,8 @@ impl KeysWriter {
         let count = Settings { block, ..Settings::default() }.key_window_blocks();
         let hours = jiff::SignedDuration::from_hours(block.key_window_hours.into());
         let start = jiff::Timestamp::now().saturating_sub(hours)?.as_microsecond();
+        // A ledger with no key window refuses payments by key, so callers have none to send again.
+        let reach = if block.key_window_hours > 0 { reach } else { Reach::default() };
         let (mut is_whole, mut lacking_in_a_row) = (true, 0);
         for anchored in blocks {
             let Some(AnchoredBlock { block, .. }) = anchored? else {
@@ -217,11 +213,15 @@ impl KeysWriter {
         while first <= last {
             // By default, an index's files end at those multiples too.
             let end = last.min(Height(first.0.next_multiple_of(MAX_LISTED_BLOCKS)));
+            self.push(end, Row::Note(Note::Unread))?;
             let mut next = Some(0);
             while let Some(from) = next {
                 let Ok(page) = feed.read_keys((first, end), from).await else { return Ok(false) };
                 for key in page.keys {
-                    self.push(key.height, OldKey::from_index(key.fingerprint, key.usage))?;
+                    self.push(
+                        key.height,
+                        Row::Key(OldKey::from_index(key.fingerprint, key.usage)),
+                    )?;
                 }
                 next = page.next;
             }

@@ -5,13 +5,16 @@ use std::io;
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::Cut;
-use kedge_ledger::{Anchor, OrderId, Receipt, ScopedKey, ShardId, Ticket, Timestamp, Transfer};
+use kedge_ledger::{
+    Anchor, Level, OrderId, Receipt, ScopedKey, ShardId, Ticket, Timestamp, Transfer,
+};
 
 use super::{
     folder::{Folder, Part},
     keys::KeyList,
     older::Older,
     reach::Reach,
+    splits::Decided,
 };
 
 #[derive(Clone, Default)]
@@ -26,7 +29,7 @@ pub(super) struct Notes {
 }
 
 /// How a partial backup differs from a cut.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Partial {
     /// The shards that were not read from their members, or not up to their last final blocks.
     pub(super) unheard: Vec<ShardId>,
@@ -34,6 +37,8 @@ pub(super) struct Partial {
     pub(super) unsent: Vec<(Ticket, Receipt)>,
     /// The same for entries.
     pub(super) unsent_entries: Vec<UnsentEntry>,
+    /// Those of the entries that went on to be carried out. A restore undoes them.
+    pub(super) decided: Decided,
 }
 
 /// An entry that a shard has taken in.
@@ -55,6 +60,7 @@ enum Written {
     WithEntries(Vec<ShardId>, Vec<(Ticket, Receipt)>, Vec<UnsentEntry>),
     /// One of the others follows.
     Timed(Timestamp),
+    WithDecisions(Vec<ShardId>, Vec<(Ticket, Receipt)>, Vec<UnsentEntry>, Decided),
 }
 
 impl BorshSerialize for Notes {
@@ -64,7 +70,12 @@ impl BorshSerialize for Notes {
         let written = match self.partial.clone() {
             None => Written::Whole,
             Some(it) if it.unsent_entries.is_empty() => Written::Partial(it.unheard, it.unsent),
-            Some(it) => Written::WithEntries(it.unheard, it.unsent, it.unsent_entries),
+            Some(it) if it.decided.is_empty() => {
+                Written::WithEntries(it.unheard, it.unsent, it.unsent_entries)
+            }
+            Some(it) => {
+                Written::WithDecisions(it.unheard, it.unsent, it.unsent_entries, it.decided)
+            }
         };
         written.serialize(writer)
     }
@@ -80,10 +91,13 @@ impl BorshDeserialize for Notes {
         let partial = match written {
             Written::Whole => None,
             Written::Partial(unheard, unsent) => {
-                Some(Partial { unheard, unsent, unsent_entries: Vec::new() })
+                Some(Partial { unheard, unsent, ..Partial::default() })
             }
             Written::WithEntries(unheard, unsent, unsent_entries) => {
-                Some(Partial { unheard, unsent, unsent_entries })
+                Some(Partial { unheard, unsent, unsent_entries, decided: Vec::new() })
+            }
+            Written::WithDecisions(unheard, unsent, unsent_entries, decided) => {
+                Some(Partial { unheard, unsent, unsent_entries, decided })
             }
             Written::Timed(_) => return Err(io::Error::other("it has two times")),
         };
@@ -131,8 +145,23 @@ impl Notes {
         self.partial.iter().flat_map(Partial::all_unsent).flat_map(|(_, payments)| payments)
     }
 
+    /// Those, and the legs that the split entries went on to pay.
+    pub(super) fn payments(&self) -> impl Iterator<Item = Transfer> {
+        self.unsent().chain(self.decided().flat_map(|(_, legs)| legs).copied())
+    }
+
     pub(super) fn unsent_entries(&self) -> impl Iterator<Item = &UnsentEntry> {
         self.partial.iter().flat_map(|it| &it.unsent_entries)
+    }
+
+    /// Each entry that a lost block has split, and that was carried out, with its legs.
+    pub(super) fn decided(&self) -> impl Iterator<Item = (ScopedKey, &[Transfer])> {
+        self.partial.iter().flat_map(|it| &it.decided).map(|(id, legs)| (*id, &legs[..]))
+    }
+
+    /// A level that the ledger is known to have had.
+    pub(super) fn level(&self) -> Level {
+        if self.whole_until.is_some() { Level::EXPLICIT } else { Level::BASE }
     }
 
     pub(super) fn has_every_key_of(&self, shard: ShardId) -> bool {

@@ -9,28 +9,47 @@ use std::{
 
 use anyhow::{Context, Result};
 use kedge_files::{PUBLIC, draft_in, sync};
-use kedge_ledger::{Genesis, ScopedKey, ShardId};
+use kedge_ledger::{Genesis, Height, OrderId, ScopedKey, ShardId, Transfer};
 use kedge_service::Usage;
 use kedge_teller_server::{OldKey, OldKeys};
 
-use super::{folder::Folder, keys::KeyList, lost_with_keys, notes::Notes, uses};
+use super::{
+    effects::{Judge, Returns},
+    folder::Folder,
+    keys::KeyList,
+    lost_with_keys,
+    notes::Notes,
+    reckoned::Reckoned,
+    rows::{Note, Row},
+    settling::Settlement,
+    uses,
+};
 
-/// The keys of the entries that a backup caught between shards.
-pub(super) struct Entries {
-    /// The restore gives back all that these have debited, so a resend may run them again.
+/// What a restore changes of the keys in its backup's lists.
+pub(super) struct Changes {
+    /// The restore gives back all that these entries have debited, so a resend may run them again.
     undone: BTreeSet<OldKey>,
-    /// A partial backup may have some of their debits and lack their keys.
-    split: Vec<OldKey>,
+    /// The payments that it has not left with their payees.
+    unpaid: BTreeSet<OrderId>,
+    added: Vec<OldKey>,
 }
 
-impl Entries {
-    pub(super) fn of(undecided: &BTreeSet<ScopedKey>, notes: &Notes) -> Self {
+impl Changes {
+    pub(super) fn of(
+        (undone, notes): (&BTreeSet<ScopedKey>, &Notes),
+        settlement: &Settlement,
+        reckoned: &Reckoned,
+    ) -> Self {
         let departure = |id| OldKey::new(id, Usage::SetOut);
-        let split =
-            notes.unsent_entries().filter(|it| it.debits_more && !undecided.contains(&it.id));
+        // A partial backup may have some debits of an entry that it could not follow, and lack its key.
+        let split = notes.unsent_entries().filter(|it| it.debits_more && !undone.contains(&it.id));
+        let lost_requests = undone.iter().map(|&id| OldKey::of_lost_request(id, false));
+        let lost_payments = notes.unsent().map(|it| OldKey::of_lost_payment(&it));
+        let lost = lost_requests.chain(lost_payments).chain(reckoned.rows());
         Self {
-            undone: undecided.iter().copied().map(departure).collect(),
-            split: split.map(|it| departure(it.id)).collect(),
+            undone: undone.iter().copied().map(departure).collect(),
+            unpaid: settlement.unpaid().collect(),
+            added: split.map(|it| departure(it.id)).chain(lost).collect(),
         }
     }
 }
@@ -41,25 +60,29 @@ pub(super) struct Sorted {
     pub(super) count: u64,
     /// What the genesis says of the file, unless that is empty.
     pub(super) mark: Option<[u8; 6]>,
+    /// The legs that had come back by the backup, of requests that otherwise stand.
+    pub(super) came_back: Vec<Transfer>,
 }
 
 impl Sorted {
     /// `inherited` are the keys that the old ledger had from a restore of its own. Unless they are all
     /// the keys that were used, the file says so. A 256th of all keys is in memory at once.
-    pub(super) fn of<'a>(
-        lists: impl Iterator<Item = (&'a Folder, ShardId, KeyList)>,
-        (inherited, entries): (Option<OldKeys>, Entries),
+    pub(super) fn of(
+        lists: &[(&Folder, ShardId, KeyList)],
+        (inherited, changes): (Option<OldKeys>, Changes),
         are_all: bool,
     ) -> Result<Self> {
         let piles = (0..=u8::MAX).map(|_| tempfile::tempfile().map(BufWriter::new));
         let mut piles = piles.collect::<io::Result<Vec<_>>>()?;
         let mut deal = |key: OldKey| piles[usize::from(key.0[0])].write_all(&key.0);
-        for (folder, shard, list) in lists {
-            list.read((folder, shard), |_, key| {
-                if entries.undone.contains(&key) { Ok(()) } else { deal(key) }
+        let mut judge = Judge::new(returns_in(lists)?, changes.unpaid);
+        let is_kept = |key: &OldKey| !changes.undone.contains(&key.with(Usage::SetOut));
+        for &(folder, shard, list) in lists {
+            list.read((folder, shard), |height, row| {
+                judge.take((shard, height), row).filter(is_kept).map_or(Ok(()), &mut deal)
             })?;
         }
-        entries.split.into_iter().try_for_each(&mut deal)?;
+        changes.added.into_iter().try_for_each(&mut deal)?;
         for page in inherited.iter().flat_map(OldKeys::pages) {
             page?.into_iter().filter(|it| *it != OldKey::UNLISTED).try_for_each(&mut deal)?;
         }
@@ -78,15 +101,32 @@ impl Sorted {
             let distinct = Vec::from_iter(by_key.filter_map(uses::sum).map(|it| it.0));
             file.write_all(distinct.as_flattened())?;
             hasher.update(distinct.as_flattened());
-            count += distinct.len() as u64;
+            count += distinct.iter().filter_map(|&it| OldKey(it).effect()).count() as u64;
         }
-        let mark = hasher.finalize().as_bytes().first_chunk().copied().filter(|_| count > 0);
-        Ok(Self { file, count, mark })
+        let mark =
+            hasher.finalize().as_bytes().first_chunk().copied().filter(|_| hasher.count() > 0);
+        Ok(Self { file, count, mark, came_back: judge.owed.into_values().collect() })
     }
 
     pub(super) fn save_in(&self, folder: &Path) -> Result<()> {
         if self.mark.is_some() { save(&self.file, folder, OldKeys::NAME) } else { Ok(()) }
     }
+}
+
+fn returns_in(lists: &[(&Folder, ShardId, KeyList)]) -> Result<Returns> {
+    let mut returns = Returns::default();
+    for &(folder, shard, list) in lists {
+        if lists.iter().all(|(_, of, it)| *of != shard || it.whole_from.is_none()) {
+            returns.take((shard, Height(u64::MAX)), Note::Unread);
+        }
+        list.read((folder, shard), |height, row| {
+            if let Row::Note(note) = row {
+                returns.take((shard, height), note);
+            }
+            Ok(())
+        })?;
+    }
+    Ok(returns)
 }
 
 /// Gives a teller's `folder` what the ledger of `cluster_file` knows of its old keys and their payments.

@@ -159,7 +159,7 @@ impl Older {
         // A damaged entry could call a request that was carried out declined, so none is copied.
         let (file, path) = ((&self.folder, shard), self.folder.0.display());
         list.read(file, |_, _| Ok(())).with_context(|| format!("{path} cannot give them"))?;
-        list.read(file, |at, key| writer.push(at, key))?;
+        list.read(file, |at, row| writer.push(at, row))?;
         Ok(list.whole_from)
     }
 
@@ -182,7 +182,7 @@ impl Older {
         let blocks = first..=last;
         list.read(
             file,
-            |at, key| if blocks.contains(&at) { writer.push(at, key) } else { Ok(()) },
+            |at, row| if blocks.contains(&at) { writer.push(at, row) } else { Ok(()) },
         )?;
         Ok(first.max(anchor.header.height().next()))
     }

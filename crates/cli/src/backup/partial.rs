@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use kedge_client::Cut;
 use kedge_ledger::{
-    Books, Bundle, Delivery, Evidence, Height, OrderId, Place, Receipt, Record, Residents,
+    Books, Bundle, Delivery, Evidence, Height, Level, OrderId, Place, Receipt, Record, Residents,
     RosterEvidence, Scan, Sequence, ShardId, State, StepState, Ticket, Timestamp,
 };
 
@@ -28,6 +28,7 @@ use super::{
     older::Older,
     reach::{self, Reach},
     remains::{Remains, Search},
+    splits::{Decided, Trails},
 };
 use crate::output;
 
@@ -126,14 +127,16 @@ pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: boo
     let times = join_all(shards().map(|shard| salvage.whole_until(shard))).await;
     let whole_until = reach::noted(times.into_iter().min().flatten(), &roster.roster);
     let copies = stream::iter(shards().filter(|_| with_keys))
-        .map(|shard| salvage.copy_keys(shard, whole_until));
+        .map(|shard| salvage.copy_keys(shard, whole_until, roster.roster.level()));
     let keys = copies.buffered(SHARDS_AT_ONCE).try_collect().await?;
 
     came_back.extend(copying.returns(&salvage.cut, &running).await?);
     came_back.extend(search.older.iter().flat_map(|it| &it.notes.came_back));
     came_back.sort();
     came_back.dedup();
-    let partial = Some(Partial { unheard: Vec::from_iter(unheard), unsent, unsent_entries });
+    let decided = salvage.follow(&unsent_entries, &books).await?;
+    let partial =
+        Some(Partial { unheard: Vec::from_iter(unheard), unsent, unsent_entries, decided });
     Notes { keys, came_back, partial, whole_until }.write(folder, &salvage.cut.anchors)
 }
 
@@ -217,6 +220,23 @@ impl Salvage<'_> {
         Ok(())
     }
 
+    /// Follows `entries` and their legs through the saved blocks.
+    async fn follow(&self, entries: &[UnsentEntry], all: &[Books]) -> Result<Decided> {
+        let mut trails = Trails::of(entries);
+        while let Some((own, sought)) = trails.next(all) {
+            let (mut found, first) = (BTreeSet::new(), |source| sought.first_from(source));
+            let take = |_, records: &[Record]| trails.take(&sought, &mut found, records);
+            let read = match &self.remains[own.shard.index()] {
+                Remains::Members => self.arrivals_at_members(own, first, take).await,
+                Remains::Store(stored) => stored.arrivals(first, take),
+                Remains::Older(_) | Remains::Origin => Ok(()),
+            };
+            read.with_context(|| unreadable(own.shard))?;
+            trails.give_up(sought, &found);
+        }
+        Ok(trails.finish())
+    }
+
     /// Takes `shard` as it was before `adoption`. Its accounts must then be copied again.
     async fn set_back(
         &mut self,
@@ -291,9 +311,14 @@ impl Salvage<'_> {
     }
 
     /// Keys that cannot be read do not keep the money from being saved. The restore warns of them.
-    async fn copy_keys(&self, shard: ShardId, whole_until: Option<Timestamp>) -> Result<KeyList> {
+    async fn copy_keys(
+        &self,
+        shard: ShardId,
+        whole_until: Option<Timestamp>,
+        level: Level,
+    ) -> Result<KeyList> {
         let reach = Reach::of_partial((shard, &self.cut.anchors), whole_until, self.search.older);
-        let mut writer = KeysWriter::create(&self.copying.folder, shard)?;
+        let mut writer = KeysWriter::create(&self.copying.folder, shard, level)?;
         let whole_from = match &self.remains[shard.index()] {
             Remains::Members => {
                 self.search.copy_keys((&self.cut.anchors[shard.index()], reach), &mut writer).await

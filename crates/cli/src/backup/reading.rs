@@ -117,7 +117,7 @@ pub(super) async fn check_with(
         Vec::from_iter(bundles.iter().flatten().flat_map(|it| &it.claim.receipts).copied());
     let claims = || bundles.iter().flatten().map(|it| &it.claim);
     let entries = Vec::from_iter(claims().flat_map(|it| &it.entries).map(|(_, it)| it.clone()));
-    let payments = claims().flat_map(Bundle::transfers).copied().chain(notes.unsent());
+    let payments = claims().flat_map(Bundle::transfers).copied().chain(notes.payments());
     let parties = payments.flat_map(|it| [it.payer, it.payee]);
     let has_roster = !folder.is_of_first_format()? || folder.path(Part::Roster).try_exists()?;
     let roster = if has_roster {

@@ -4,9 +4,10 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use kedge_client::{Client, Error};
+use kedge_client::{Client, Error, format_time};
 use kedge_ledger::{
     Anchor, Genesis, Height, Listing, MAX_SHARDS, NodeId, Place, Roster, RosterEvidence, ShardId,
+    Timestamp,
 };
 use kedge_node::Assignment;
 use kedge_service::{Outlook, Refusal, Reply, Request, Status};
@@ -36,6 +37,13 @@ pub(super) enum Remains<'a> {
     Older(&'a Older),
     /// It was added to the ledger, and so began with no account.
     Origin,
+}
+
+impl Remains<'_> {
+    /// When its last saved block ran, if that was read.
+    fn time(&self) -> Option<Timestamp> {
+        if let Self::Store(stored) = self { stored.time().ok()? } else { None }
+    }
 }
 
 /// The places to look in.
@@ -141,6 +149,7 @@ impl<'a> Search<'a> {
         for (shard, heard) in join_all(shards.map(ask)).await {
             let origin = || origin_anchor(self.client.genesis(), shard, roster);
             let mut last = listed(shard).map_or(0, |it| it.header.height().0);
+            let mut is_vouched = true;
             let newest = match heard {
                 Ok(anchor) => Some((anchor.unwrap_or_else(origin), Remains::Members)),
                 Err(error) => {
@@ -149,6 +158,7 @@ impl<'a> Search<'a> {
                         output::remark!("WARNING: {doubt}, and back up again.");
                     }
                     let shown = self.anchors(shard, patience).await;
+                    is_vouched = cut.is_some() || !shown.is_empty();
                     last = shown.iter().map(|it| it.header.height().0).fold(last, u64::max);
                     let stored =
                         block_in_place(|| self.in_store(shard, shown, &roster.roster, draft))?;
@@ -162,6 +172,14 @@ impl<'a> Search<'a> {
             if saved < last {
                 output::remark!(
                     "WARNING: shard {shard} is saved up to block {saved}, and was final up to {last}."
+                );
+            } else if !is_vouched {
+                // A stale copy of a store looks just like that of a ledger that stopped there.
+                output::remark!(
+                    "WARNING: shard {shard} is saved up to block {saved}{}. No running member says \
+                     that this was its last, so the backup may lack final payments. If the ledger \
+                     ran on, find a newer store or data folder, and back up again.",
+                    best.1.time().map(|it| format!(", of {}", format_time(it))).unwrap_or_default()
                 );
             }
             found.push(best);

@@ -2,18 +2,19 @@
 //!
 //! Nor does it grant one that was given since, because the restore may be meant to undo a theft. So an
 //! account that has had a new owner is frozen, and neither key can spend until an officer has chosen.
-//! And a freeze or a closing stands though it was lifted.
+//! And a freeze, a closing, an opt-out or a lower limit stands though it was lifted.
 
-use std::{cmp::Reverse, collections::BTreeMap, fmt::Write};
+use std::{cmp::Reverse, collections::BTreeMap, fmt::Display};
 
 use anyhow::Result;
 use kedge_ledger::{
-    Account, AccountId, BUCKETS, BucketId, Height, MainHeight, PublicKey, Residents, Rights, Role,
-    ShardId,
+    Account, AccountId, Amount, BUCKETS, BucketId, Height, MainHeight, PublicKey, Residents,
+    Rights, Role, ShardId, ShortAmount,
 };
 use kedge_service::Alteration;
 
 use super::reading::Ages;
+use crate::import::is_staged;
 
 /// What was done to accounts after a backup, by bucket and slot.
 #[derive(Default)]
@@ -52,7 +53,7 @@ impl Restrictions {
         newer: &[Newer<impl Fn(BucketId) -> Result<Residents>>],
         changed: &mut BTreeMap<AccountId, Account>,
     ) -> Result<Option<String>> {
-        let mut lines = String::new();
+        let mut lines = Vec::new();
         for bucket in BucketId::first(BUCKETS) {
             let mut changes = self.0.remove(&bucket).unwrap_or_default();
             let mut later =
@@ -63,32 +64,57 @@ impl Restrictions {
             later.sort_by_key(|it| Reverse(it.ages.get(&bucket)));
             let heights = later.first().map_or(&[][..], |it| &it.heights);
             let copies: Vec<_> = later.iter().map(|it| (it.read)(bucket)).collect::<Result<_>>()?;
-            for (id, old) in backup(bucket)?.of(bucket).filter(|(_, it)| !it.terms.role.is_hold()) {
+            let residents = backup(bucket)?;
+            for (id, old) in residents.of(bucket).filter(|(_, it)| !it.terms.role.is_hold()) {
                 let mut copies = copies.iter().filter_map(|it| it.get(id.slot())).peekable();
                 let newest = copies.peek().map_or((old, &[][..]), |it| (*it, heights));
                 let changes = changes.remove(&id.slot()).unwrap_or_default();
+                // An import gives each account to its first owner, and must be able to do so again.
+                let first_owner = next_owner(&changes)
+                    .or_else(|| copies.clone().map(|it| it.owner).rfind(|&it| it != old.owner))
+                    .filter(|_| is_staged(&old, bucket, &residents));
                 let Altered { last, least } = Altered::of(old, newest, changes);
+                let mut note = |change| {
+                    lines.push((format!("{id},{change},{}", last.owner), change, old.terms.role));
+                };
                 let mut listed = Vec::new();
-                let mut impose = |later: Account, name: fn(&str) -> &str| {
+                let mut impose = |mut later: Account, name: fn(&str) -> &str| {
+                    if Some(later.owner) == first_owner {
+                        later.owner = old.owner;
+                    }
                     let mut account = changed.get(&id).copied().unwrap_or(old);
                     for change in restrict(&mut account, old.owner, &later) {
                         if !listed.contains(&change) {
-                            writeln!(lines, "{id},{},{}", name(change), last.owner)?;
+                            note(name(change));
                         }
                         listed.push(change);
                         changed.insert(id, account);
                     }
-                    anyhow::Ok(())
                 };
-                impose(last, |change| change)?;
-                [least].into_iter().chain(copies).try_for_each(|it| impose(it, as_lifted))?;
-                for change in lifted(&old, &last).filter(|it| !listed.contains(it)) {
-                    writeln!(lines, "{id},{},{}", as_lifted(change), last.owner)?;
-                }
+                impose(last, |change| change);
+                [least].into_iter().chain(copies).for_each(|it| impose(it, as_lifted));
+                lifted(&old, &last).filter(|it| !listed.contains(it)).map(as_lifted).for_each(note);
             }
         }
-        Ok((!lines.is_empty()).then(|| format!("account,change,last_owner\n{lines}")))
+        Ok((!lines.is_empty()).then(|| as_csv(&lines)))
     }
+}
+
+/// If any limit was lowered, a last column has what the account's role in the backup allowed.
+fn as_csv(lines: &[(String, &str, Role)]) -> String {
+    let has_limits = lines.iter().any(|(_, change, _)| change.starts_with("limit"));
+    let last = |cell: &dyn Display| if has_limits { format!(",{cell}") } else { String::new() };
+    let lines = lines.iter().map(|(line, _, role)| format!("{line}{}\n", last(&role.limit())));
+    format!("account,change,last_owner{}\n{}", last(&"limit_in_backup"), String::from_iter(lines))
+}
+
+/// The owner that the first of `changes` to give one gave.
+fn next_owner(changes: &[Change]) -> Option<PublicKey> {
+    let owner = |it: &Change| match it.alteration {
+        Alteration::Owner(owner) => Some((it.anchored, owner)),
+        _ => None,
+    };
+    changes.iter().filter_map(owner).min_by_key(|(anchored, _)| *anchored).map(|(_, owner)| owner)
 }
 
 /// An account after its changes.
@@ -102,13 +128,20 @@ impl Altered {
     /// `newest` is the account in the latest backup, which has each shard up to its `heights`.
     fn of(old: Account, (newest, heights): (Account, &[Height]), mut changes: Vec<Change>) -> Self {
         changes.sort_by_key(|it| it.anchored);
-        let givings =
-            [Alteration::Frozen(false), Alteration::Closed(false), Alteration::Owner(old.owner)];
-        let takings = changes.iter().map(|it| it.alteration).filter(|it| !givings.contains(it));
+        let take_away = |account: Account, alteration| {
+            let gives = match alteration {
+                Alteration::Frozen(is_so) | Alteration::Closed(is_so) => !is_so,
+                Alteration::Owner(owner) => owner == old.owner,
+                Alteration::RemoteDebits(is_on) => is_on,
+                Alteration::Limit(limit) => limit > account.terms.role.limit(),
+                Alteration::Dismissed | Alteration::Max(_) => false,
+            };
+            if gives { account } else { alter(account, alteration) }
+        };
         let since = changes.iter().filter(|it| heights.get(it.shard.index()) < Some(&it.height));
         Self {
             last: since.map(|it| it.alteration).fold(newest, alter),
-            least: takings.fold(old, alter),
+            least: changes.iter().map(|it| it.alteration).fold(old, take_away),
         }
     }
 }
@@ -119,11 +152,21 @@ fn alter(mut account: Account, alteration: Alteration) -> Account {
         Alteration::Closed(is_closed) => account.terms.is_closed = is_closed,
         Alteration::Owner(owner) => account.owner = owner,
         Alteration::Dismissed => account.terms.role = Role::Plain,
-        // The money that a credit line moves goes with the lost payments.
-        Alteration::Limit(_) | Alteration::Max(_) => {}
+        Alteration::Limit(limit) => set_limit(&mut account.terms.role, limit),
+        // A ceiling is no right to spend, and its change is a lost request like any other.
+        Alteration::Max(_) => {}
         Alteration::RemoteDebits(is_on) => account.terms.remote_debits = is_on,
     }
     account
+}
+
+/// What was lent stays, since the money that a credit line moves goes with the lost payments.
+fn set_limit(role: &mut Role, new: Amount) {
+    match role {
+        Role::Borrower { limit, .. } => *limit = new,
+        Role::Debtor { limit, .. } => *limit = ShortAmount::new(new).unwrap_or(*limit),
+        Role::Plain | Role::Officer(_) | Role::Hold { .. } | Role::Capped { .. } => {}
+    }
 }
 
 /// The restrictions that an account had in the backup, and no longer had `later`.
@@ -138,6 +181,8 @@ fn as_lifted(change: &str) -> &str {
     match change {
         "frozen" => "thawed",
         "closed" => "reopened",
+        "opted_out" => "opted_in",
+        "limit_lowered" => "limit_raised",
         change => change,
     }
 }
@@ -164,6 +209,10 @@ fn restrict(account: &mut Account, old_owner: PublicKey, later: &Account) -> Vec
         terms.remote_debits = false;
         changes.push("opted_out");
     }
+    if later.terms.role.limit() < terms.role.limit() {
+        set_limit(&mut terms.role, later.terms.role.limit());
+        changes.push("limit_lowered");
+    }
     if is_officer(terms.role) && (has_old_key || !is_officer(later.terms.role)) {
         terms.role = Role::Plain;
         changes.push("dismissed");
@@ -173,7 +222,7 @@ fn restrict(account: &mut Account, old_owner: PublicKey, later: &Account) -> Vec
 
 #[cfg(test)]
 mod tests {
-    use kedge_ledger::{Amount, Epoch, testing::shard};
+    use kedge_ledger::{Epoch, testing::shard};
 
     use super::*;
 
@@ -211,6 +260,36 @@ mod tests {
         let (frozen, thaw) = (alter(old, Alteration::Frozen(true)), Alteration::Frozen(false));
         assert_eq!(listed(frozen, &[change(4, thaw)], &[(5, frozen)]), [""; 0]);
         assert_eq!(listed(old, &[change(6, thaw)], &[(5, frozen)]), [format!("0,thawed,{first}")]);
+    }
+
+    #[test]
+    fn an_opt_out_stands_though_it_was_undone() {
+        let mut old = Account::new(PublicKey([1; 32]), Amount(5));
+        old.terms.remote_debits = true;
+        let changes =
+            [(3, false), (4, true)].map(|(at, it)| change(at, Alteration::RemoteDebits(it)));
+        assert_eq!(listed(old, &changes, &[]), [format!("0,opted_in,{}", old.owner)]);
+    }
+
+    #[test]
+    fn a_lowered_limit_stands_whoever_lends_and_though_it_was_raised_again() {
+        let (lent, limit) = (Amount(500), |at, it| change(at, Alteration::Limit(Amount(it))));
+        let debtor =
+            Role::Debtor { lent, limit: ShortAmount::new(lent).unwrap(), max: Role::NO_MAX };
+        for role in [Role::Borrower { lent, limit: lent }, debtor] {
+            let mut old = Account::new(PublicKey([1; 32]), lent);
+            old.terms.role = role;
+            let line = |change| [format!("0,{change},{},500", old.owner)];
+            assert_eq!(listed(old, &[limit(3, 100)], &[]), line("limit_lowered"));
+            assert_eq!(listed(old, &[limit(3, 100), limit(4, 900)], &[]), line("limit_raised"));
+            assert_eq!(listed(old, &[limit(3, 900)], &[]), [""; 0]);
+
+            let changes = vec![limit(3, 100), limit(4, 300)];
+            let (mut account, least) = (old, Altered::of(old, (old, &[]), changes).least);
+            restrict(&mut account, old.owner, &least);
+            let can_pay = |it| account.can_pay(old.terms.currency, Amount(it)).is_ok();
+            assert_eq!((account.balance, can_pay(100), can_pay(101)), (lent, true, false));
+        }
     }
 
     #[test]

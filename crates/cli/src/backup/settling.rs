@@ -1,9 +1,6 @@
 //! Deciding who has the money of each payment that a backup caught between two shards.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt::Write,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use kedge_ledger::{
@@ -14,46 +11,71 @@ use super::{advances::Shortfall, notes::Notes};
 use crate::currency::Currencies;
 
 pub(super) struct Settlement {
-    /// What was done with each payment, as CSV. If the ledger has defined any currencies, a
-    /// column has each payment's. If any is the leg of an entry, a last one has that entry's key.
-    pub(super) list: String,
+    /// What was done with each payment.
+    lines: Vec<(Transfer, &'static str)>,
+    /// The entry of each leg.
+    keys: BTreeMap<OrderId, ScopedKey>,
     /// What each payee of a reversed payment could not give back.
     pub(super) shortfalls: BTreeMap<AccountId, Shortfall>,
 }
 
-/// Gives the money of each receipt in flight to whom the ledger would have, and that of each `undecided` entry
+impl Settlement {
+    /// The payments that their payees do not have.
+    pub(super) fn unpaid(&self) -> impl Iterator<Item = OrderId> {
+        self.lines.iter().filter(|(_, outcome)| *outcome != "credited").map(|(it, _)| it.id())
+    }
+
+    /// Its lines as CSV, and then the legs that had come back `earlier`. If the ledger has defined any
+    /// currencies, a column has each payment's. If any is the leg of an entry, a last one has that entry's key.
+    pub(super) fn list(&self, earlier: &[Transfer], currencies: &[Issue]) -> String {
+        let known = Currencies::from(currencies.to_vec());
+        let last = |cell| if known.are_undefined() { String::new() } else { format!(",{cell}") };
+        let entry =
+            |cell: &str| if self.keys.is_empty() { String::new() } else { format!(",{cell}") };
+        let line = |(transfer, outcome): (Transfer, &str)| {
+            let Transfer { payer, nonce, payee, amount, reference, currency, .. } = transfer;
+            let code = last(known.code(currency));
+            let key =
+                entry(&self.keys.get(&transfer.id()).map(ToString::to_string).unwrap_or_default());
+            format!("{payer},{nonce},{payee},{amount},{reference},{outcome}{code}{key}\n")
+        };
+        let lines = self.lines.iter().copied().chain(earlier.iter().map(|&it| (it, "came_back")));
+        let (code, key, lines) =
+            (last("currency"), entry("entry"), String::from_iter(lines.map(line)));
+        format!("payer,nonce,payee,amount,reference,outcome{code}{key}\n{lines}")
+    }
+}
+
+/// Gives the money of each receipt in flight to whom the ledger would have, and that of each `undone` entry
 /// back. It then takes back each payment that has arrived, though the backup lacks its debit.
 pub(super) fn settle(
     (receipts, entries): (&[Receipt], &[TravellingEntry]),
-    (notes, undecided): (&Notes, &BTreeSet<ScopedKey>),
+    (notes, undone): (&Notes, &BTreeSet<ScopedKey>),
     accounts: &mut BTreeMap<AccountId, Account>,
-    currencies: &[Issue],
 ) -> Result<Settlement> {
-    let known = Currencies::from(currencies.to_vec());
-    let last = |cell| if known.are_undefined() { String::new() } else { format!(",{cell}") };
     let carried = entries.iter().flat_map(|it| it.legs().map(|leg| (leg.id(), it.id)));
-    let unsent = notes.unsent_entries().flat_map(|it| it.legs.iter().map(|leg| (leg.id(), it.id)));
+    let unsent = notes.unsent_entries().map(|it| (it.id, &it.legs[..])).chain(notes.decided());
+    let unsent = unsent.flat_map(|(id, legs)| legs.iter().map(move |leg| (leg.id(), id)));
     let keys = BTreeMap::<OrderId, ScopedKey>::from_iter(carried.chain(unsent));
-    let entry = |cell: &str| if keys.is_empty() { String::new() } else { format!(",{cell}") };
-    let mut list = format!(
-        "payer,nonce,payee,amount,reference,outcome{}{}\n",
-        last("currency"),
-        entry("entry")
-    );
-    let mut note = |transfer: &Transfer, outcome: &str| {
-        let Transfer { payer, nonce, payee, amount, reference, currency, .. } = *transfer;
-        let code = last(known.code(currency));
-        let key = entry(&keys.get(&transfer.id()).map(ToString::to_string).unwrap_or_default());
-        writeln!(list, "{payer},{nonce},{payee},{amount},{reference},{outcome}{code}{key}")
+    // The resend of its entry pays such a leg, so it has one line, and not one that asks for a payment.
+    let (mut lines, mut listed) = (Vec::new(), BTreeSet::new());
+    let mut note = |transfer: Transfer, outcome| {
+        if !keys.get(&transfer.id()).is_some_and(|id| undone.contains(id)) {
+            lines.push((transfer, outcome));
+        } else if listed.insert(transfer.id()) {
+            lines.push((transfer, "undone"));
+        }
     };
     let went_back = |leg: &Transfer| {
         notes.came_back.binary_search(&leg.id()).is_ok()
             || accounts.get(&leg.payee).is_none_or(|it| it.terms.currency != leg.currency)
     };
-    let Remainder { in_flight, reversed, void } =
-        cancel_out((receipts, entries), notes, |id, leg| {
-            undecided.contains(&id) && !went_back(leg)
-        });
+    let is_decided = BTreeSet::from_iter(notes.decided().map(|(id, _)| id));
+    let mut remainder = cancel_out((receipts, entries), notes, |id, leg| {
+        undone.contains(&id) && !is_decided.contains(&id) && !went_back(leg)
+    });
+    remainder.take_back(notes, went_back);
+    let Remainder { in_flight, reversed, void } = remainder;
     for receipt in in_flight {
         let transfer = receipt.transfer();
         let is_taken =
@@ -66,7 +88,7 @@ pub(super) fn settle(
         let account = accounts.get_mut(&owed).context("a receipt has no payer")?;
         account.balance =
             account.balance.checked_add(transfer.amount).context("a balance overflows")?;
-        note(transfer, outcome)?;
+        note(*transfer, outcome);
     }
 
     let mut shortfalls = BTreeMap::<_, Shortfall>::new();
@@ -79,10 +101,10 @@ pub(super) fn settle(
             *amount = amount.checked_add(lacking).context("a shortfall overflows")?;
             payers.push(transfer.payer);
         }
-        note(&transfer, "reversed")?;
+        note(transfer, "reversed");
     }
-    void.iter().try_for_each(|leg| note(leg, "reversed"))?;
-    Ok(Settlement { list, shortfalls })
+    void.into_iter().for_each(|leg| note(leg, "reversed"));
+    Ok(Settlement { lines, keys, shortfalls })
 }
 
 /// What is left to settle.
@@ -95,6 +117,28 @@ struct Remainder {
     /// The legs of kept entries that lack both their debits and their credits. No money moves for them,
     /// but a resend of their entries would not pay them.
     void: Vec<Transfer>,
+}
+
+impl Remainder {
+    /// Has each leg of a [split entry](super::splits) go back that its payee has, or would get.
+    fn take_back(&mut self, notes: &Notes, went_back: impl Fn(&Transfer) -> bool) {
+        let legs = notes.decided().flat_map(|(_, legs)| legs);
+        let mut standing = BTreeMap::from_iter(legs.map(|leg| (leg.id(), *leg)));
+        for receipt in &mut self.in_flight {
+            if let Some(leg) = standing.remove(&receipt.transfer().id()) {
+                *receipt = Receipt::Return(leg);
+            }
+        }
+        let unsent = notes.partial.iter().flat_map(|it| &it.unsent).map(|(_, receipt)| receipt);
+        let returns = unsent.filter(|it| matches!(it, Receipt::Return(_))).map(Receipt::transfer);
+        for leg in returns.chain(&self.reversed).chain(&self.void) {
+            standing.remove(&leg.id());
+        }
+        for leg in standing.into_values().filter(|leg| !went_back(leg)) {
+            self.in_flight.push(Receipt::Return(leg));
+            self.reversed.push(leg);
+        }
+    }
 }
 
 /// The unsent copies of each payment.
@@ -171,9 +215,9 @@ mod tests {
         let mut accounts = [(payer, empty), (payee, empty)].into();
 
         assert!(
-            settle((&[back], &[]), (&Notes::default(), &BTreeSet::new()), &mut accounts, &[])
+            settle((&[back], &[]), (&Notes::default(), &BTreeSet::new()), &mut accounts)
                 .unwrap()
-                .list
+                .list(&[], &[])
                 .ends_with(",returned\n")
         );
         assert_eq!([payer, payee].map(|id| accounts[&id].balance.0), [5, 0]);
@@ -188,14 +232,9 @@ mod tests {
         let receipts = [first, Transfer { currency, ..first }].map(Receipt::Return);
         let mut accounts = [(account, Account::new(owner, Amount::ZERO))].into();
 
-        let list = settle(
-            (&receipts, &[]),
-            (&Notes::default(), &BTreeSet::new()),
-            &mut accounts,
-            &[euros],
-        )
-        .unwrap()
-        .list;
+        let list = settle((&receipts, &[]), (&Notes::default(), &BTreeSet::new()), &mut accounts)
+            .unwrap()
+            .list(&[], &[euros]);
         let column = Vec::from_iter(list.lines().filter_map(|line| line.rsplit(',').next()));
         assert_eq!(column, ["currency", "XXX", "EUR"]);
     }
@@ -217,7 +256,6 @@ mod tests {
                 (&[Receipt::Credit(transfer)], &[]),
                 (&Notes::default(), &BTreeSet::new()),
                 &mut accounts,
-                &[],
             )
             .unwrap();
             assert_eq!([payer, payee].map(|id| accounts[&id].balance.0), balances);
@@ -247,7 +285,7 @@ mod tests {
         let entry =
             UnsentEntry { ticket, id: key(1, "k"), legs: carried.into(), debits_more: true };
         let unsent = receipts.iter().map(|&it| (ticket, it)).collect();
-        let partial = Partial { unheard: Vec::new(), unsent, unsent_entries: vec![entry] };
+        let partial = Partial { unsent, unsent_entries: vec![entry], ..Partial::default() };
         Notes { partial: Some(partial), ..Notes::default() }
     }
 

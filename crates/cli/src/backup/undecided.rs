@@ -1,4 +1,4 @@
-//! Which entries a restore undoes. An entry is kept exactly if the backup has its decision.
+//! Which entries a restore undoes. An entry is kept only if the backup has all of it, with its decision.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use kedge_ledger::{ScopedKey, ShardId, TravellingEntry};
 use kedge_service::Usage;
 use kedge_teller_server::OldKey;
 
-use super::{folder::Folder, keys::KeyList, notes::Notes};
+use super::{folder::Folder, keys::KeyList, notes::Notes, rows::Row};
 
 /// The keys of the entries whose legs all go back, so that a resend may run them again.
 ///
@@ -28,12 +28,15 @@ pub(super) fn find(
     } else if !sought.is_empty() {
         for &(folder, shard, list) in lists {
             list.read((folder, shard), |_, row| {
-                if let Some(id) = sought.get(&row) {
+                if let Row::Key(key) = row
+                    && let Some(id) = sought.get(&key)
+                {
                     undecided.remove(id);
                 }
                 Ok(())
             })?;
         }
     }
+    undecided.extend(notes.decided().map(|(id, _)| id));
     Ok(undecided)
 }

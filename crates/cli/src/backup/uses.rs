@@ -4,6 +4,7 @@
 //! each shard's list, and a restore puts them together.
 
 use kedge_service::Usage;
+use kedge_teller::Effect;
 use kedge_teller_server::OldKey;
 
 /// The one row for all `rows` of a key, unless they are only decisions. An entry whose decision is not
@@ -11,16 +12,26 @@ use kedge_teller_server::OldKey;
 /// what had no effect, so the use that is likeliest to have been carried out counts.
 pub(super) fn sum(rows: &[[u8; 16]]) -> Option<OldKey> {
     let key = OldKey(*rows.first()?);
+    if key.is_of_loss() {
+        return Some(key);
+    }
     let has = |usage| rows.contains(&key.with(usage).0);
+    let has_effect = |effect| rows.contains(&key.having(effect).0);
+    let is_judged =
+        [Effect::Paid, Effect::PartlyReturned, Effect::Returned].into_iter().any(has_effect);
     let travelled = has(Usage::SetOut).then(|| {
         match (has(Usage::DoneOnArrival), has(Usage::DeclinedOnArrival)) {
-            (true, _) => Usage::Done,
-            (false, true) => Usage::Spent,
-            (false, false) => Usage::SetOut,
+            (true, _) => Effect::CarriedOut,
+            (false, true) => Effect::NoEffect,
+            (false, false) => Effect::Unknown,
         }
     });
-    let stayed = |usage| has(usage).then_some(usage);
-    stayed(Usage::Done).or(travelled).or(stayed(Usage::Spent)).map(|usage| key.with(usage))
+    let counts = |effect| match effect {
+        // That row is the entry's departure, and its decision has a row of its own.
+        Effect::Unknown => travelled == Some(effect) && !is_judged,
+        _ => travelled == Some(effect) || has_effect(effect),
+    };
+    Effect::BY_PRECEDENCE.into_iter().find(|&it| counts(it)).map(|effect| key.having(effect))
 }
 
 #[cfg(test)]

@@ -22,6 +22,7 @@ use anyhow::{Context, Result, ensure};
 use kedge_ledger::{BUCKETS, Currency, Reference, SecretKey};
 use serde_json::json;
 
+pub(crate) use self::tills::is_staged;
 use self::{
     file::Sorted,
     lookalikes::Lookalikes,

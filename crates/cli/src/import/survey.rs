@@ -57,7 +57,7 @@ pub(super) struct Survey {
     /// How many open accounts have no statement that goes back to their first balance.
     pub(super) uncompared: u64,
     /// The open accounts whose first balances are yet to be compared with their lines.
-    to_compare: Vec<(Customer, AccountId)>,
+    to_compare: Vec<(Customer, Holder)>,
     /// The open accounts that the file names, in order.
     pub(super) listed: Vec<AccountId>,
 }
@@ -120,7 +120,7 @@ impl Survey {
         if let Some(holder) = holder.filter(|_| !is_pending) {
             match owners.difference(&customer, &holder) {
                 Some(difference) => self.differences.add(customer.line, difference),
-                None => self.to_compare.push((customer, holder.id)),
+                None => self.to_compare.push((customer, holder)),
             }
             return None;
         }
@@ -151,16 +151,16 @@ impl Survey {
         };
         let reading = stream::iter(tills).map(read).buffered(STATEMENTS_AT_ONCE);
         let fundings: BTreeMap<_, _> = reading.try_collect().await?;
-        for (customer, id) in std::mem::take(&mut self.to_compare) {
+        for (customer, holder) in std::mem::take(&mut self.to_compare) {
             let given = fundings.get(&customer.till()).and_then(|till| {
                 // 249b0461 funded frail names from the other till.
                 let has_all = till.is_whole && !customer.is_frail;
-                till.balances.get(&id).copied().or(has_all.then_some(0))
+                till.balances.get(&holder.id).copied().or(has_all.then_some(0))
             });
             if given == Some(customer.balance.into()) {
                 self.count(&customer);
             } else {
-                self.to_compare.push((customer, id));
+                self.to_compare.push((customer, holder));
             }
         }
         Ok(())
@@ -168,8 +168,12 @@ impl Survey {
 
     /// Today's balance shows nothing, since use can have brought it to that of an edited line.
     async fn compare_statements(&mut self, client: &Client) -> Result<()> {
-        let read =
-            async |(customer, id)| anyhow::Ok((customer, id, opening_balance(client, id).await?));
+        let read = async |(customer, holder): (_, Holder)| {
+            // No money leaves an account without a nonce, whatever is left of its statement.
+            let has_had_none = holder.account.nonce == Nonce(0) && balance(&holder) == 0;
+            let opening = opening_balance(client, holder.id).await?.or(has_had_none.then_some(0));
+            anyhow::Ok((customer, holder.id, opening))
+        };
         let open = stream::iter(std::mem::take(&mut self.to_compare));
         let mut found = open.map(read).buffered(STATEMENTS_AT_ONCE);
         while let Some((customer @ Customer { line, balance, .. }, id, opening)) =

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use kedge_client::{Client, Error};
-use kedge_ledger::{AccountId, AccountName, BUCKETS, BucketId, Currency, Record};
+use kedge_ledger::{
+    Account, AccountId, AccountName, Amount, BUCKETS, BucketId, Currency, Nonce, PublicKey, Record,
+    Residents,
+};
 use kedge_service::{Cursor, Holder, MAX_PAGE, Naming, Refusal};
 
 use super::{OPENING_BALANCE, survey::Owners};
@@ -37,8 +40,26 @@ pub(super) async fn find_tills(
 
 /// No caller's name has a zero byte.
 pub(super) fn till_name(owners: Owners, id: TillId) -> AccountName {
+    name_for(owners.stager, id)
+}
+
+/// Whether an import has opened `account`, and has yet to fund it. Its owner is then the stager, which
+/// is known by a till among the `neighbours` in its `bucket`.
+pub(crate) fn is_staged(account: &Account, bucket: BucketId, neighbours: &Residents) -> bool {
+    let Account { owner, balance, nonce, terms } = *account;
+    let name = |is_frail| name_for(owner, TillId { currency: terms.currency, bucket, is_frail });
+    let is_till = |names: [AccountName; 2], it: Account| {
+        it.owner == owner && it.terms.name.hashed().is_some_and(|name| names.contains(&name))
+    };
+    (balance, nonce) == (Amount::ZERO, Nonce(0)) && {
+        let names = [false, true].map(name);
+        neighbours.of(bucket).any(|(_, it)| is_till(names, it))
+    }
+}
+
+fn name_for(stager: PublicKey, id: TillId) -> AccountName {
     let kind: &[u8] = if id.is_frail { b"\0frail import" } else { b"\0import" };
-    let text = [kind, &owners.stager.0, &id.currency.0.to_le_bytes()].concat();
+    let text = [kind, &stager.0, &id.currency.0.to_le_bytes()].concat();
     AccountName::of(&text).in_bucket(id.bucket)
 }
 

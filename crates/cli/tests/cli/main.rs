@@ -50,6 +50,7 @@ mod rebalancing;
 mod recovery;
 mod replacing;
 mod resends;
+mod resent_keys;
 mod restored_entries;
 mod restores;
 mod retention;

@@ -172,7 +172,7 @@ fn an_undecided_entry_goes_back_whole_and_its_resend_runs_once() {
     drop(restarted);
 
     let dev = restored_with(old.into_folder().path(), "");
-    assert_eq!(settled(&dev, "returned"), ["1 3 300"]);
+    assert_eq!(settled(&dev, "undone"), ["1 3 300"]);
     assert_eq!(["1", "2"].map(|it| balance(&dev, it)), [BALANCE - 1, BALANCE - 20]);
     let teller = teller_of(&dev);
     for (key, body, words) in [("early", early, DONE), ("short", short, DECLINED)] {
@@ -187,29 +187,30 @@ fn an_undecided_entry_goes_back_whole_and_its_resend_runs_once() {
 /// The odd accounts' shard is lost. Two entries begin there, and two are decided there. One of each has
 /// a leg that never leaves it.
 #[test]
-fn an_entry_that_a_lost_shard_splits_runs_again_whole_or_has_its_lost_legs_listed() {
+fn an_entry_that_a_lost_shard_splits_is_undone_and_runs_again_whole() {
     let old = without_a_store();
     let teller = teller_of(&old);
     ["2", "3"].into_iter().for_each(|id| opt_in(&teller, id));
     old.ask("pay 3 5 1 --wait final");
     old.ask("backup nightly");
-    let kept =
+    let start = books(&old);
+    let outward =
         [("out", entry([(1, 4, 300), (2, 6, 20)])), ("out-2", entry([(1, 7, 9), (2, 6, 1)]))];
-    let undone = [("in", entry([(2, 6, 7), (3, 8, 50)])), ("in-2", entry([(2, 6, 4), (3, 5, 2)]))];
-    kept.iter().chain(&undone).for_each(|(key, body)| send(&teller, key, body, CREDITED));
+    let inward = [("in", entry([(2, 6, 7), (3, 8, 50)])), ("in-2", entry([(2, 6, 4), (3, 5, 2)]))];
+    let all = [outward, inward].concat();
+    all.iter().for_each(|(key, body)| send(&teller, key, body, CREDITED));
     old.ask("pay 10 12 1 --wait final");
     let before = books(&old);
     salvage(&old, &["shard-1"]);
 
     let dev = restored_with(old.into_folder().path(), "--partial");
     let teller = teller_of(&dev);
-    kept.iter().for_each(|(key, _)| assert_refused_with(&teller, key, DONE));
-    assert_eq!(settled(&dev, "returned"), ["2 6 7", "2 6 4"]);
-    assert_eq!(settled(&dev, "reversed"), ["1 4 300", "2 6 7", "2 6 4", "1 7 9"]);
-    for leg in ["1 4 300", "1 7 9"] {
-        dev.ask(&format!("transfer pay {leg} --config teller"));
-    }
-    undone.iter().chain(&undone).for_each(|(key, body)| send(&teller, key, body, CREDITED));
+    assert_eq!(books(&dev), start);
+    let mut undone = settled(&dev, "undone");
+    undone.sort();
+    assert_eq!(undone, ["1 4 300", "1 7 9", "2 6 1", "2 6 20", "2 6 4", "2 6 7"]);
+    assert_eq!([settled(&dev, "returned"), settled(&dev, "reversed")], [[""; 0]; 2]);
+    all.iter().chain(&all).for_each(|(key, body)| send(&teller, key, body, CREDITED));
     assert_eq!(books(&dev), before);
 }
 

@@ -248,6 +248,7 @@ pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
     ];
     needs.into_iter().filter(|it| it.1).try_for_each(|(action, _)| caller.may(action))?;
     let id = ScopedKey { scope: caller.account_in_path().await?, key: keyed.key };
+    caller.ensure_new(id)?;
     let named = match lender {
         Some(Text(lender)) => Some(caller.subject(lender).await?),
         None => None,

@@ -5,7 +5,7 @@ use std::{fmt, marker::PhantomData, time::Duration};
 use jiff::{SignedDuration, civil, fmt::temporal::Pieces};
 use kedge_ledger::{AccountId, AccountName, Amount, Key, PublicKey, Reference, Timestamp};
 use kedge_service::Naming;
-use kedge_teller::{FullId, HoldId, Marked, OtherLedger, WaitFor, account_name, naming};
+use kedge_teller::{Effect, FullId, HoldId, Marked, OtherLedger, WaitFor, account_name, naming};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{DEFAULT_TIMEOUT, MAX_TIMEOUT, Problem, Reason, flaws::Flaw};
@@ -248,7 +248,7 @@ fn check_newness(key: &str, teller: &Handle) -> Result<(), Problem> {
         "it is not known whether this key was used before the ledger was restored; a request that \
          is known to be missing needs a key that begins with {prefix}"
     );
-    Err(Problem::new(Reason::RestoredLedger, detail))
+    Err(Problem::new(Reason::RestoredLedger, detail).with_effect(Effect::Unknown))
 }
 
 /// A key must be the same in a header, a path and a body. A header loses the spaces at its ends, and

@@ -175,7 +175,7 @@ pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
             "a payee captures only for itself, so `by` does not go with `legs`",
         ));
     }
-    let (hold, by) = caller.hold_in_path(by).await?;
+    let (hold, by) = caller.hold_in_path(by, keyed.key).await?;
     let manner = Manner { keep: keep == Some(true), by };
     if manner.keep {
         caller.ensure_level_for("`keep`").await?;
@@ -205,7 +205,7 @@ pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
 
 pub(super) async fn release(mut caller: Caller) -> Result<Response, Problem> {
     let (ReleaseRequest { by, .. }, keyed) = ReleaseRequest::read(&mut caller).await?;
-    let (hold, by) = caller.hold_in_path(by).await?;
+    let (hold, by) = caller.hold_in_path(by, keyed.key).await?;
     let (manner, id) = (Manner { keep: false, by }, key_for((hold, by), keyed.key));
     let answer = caller.write_by(id, (hold, by), Task::draw(hold, None, manner, keyed)?).await?;
     caller.show_written(transfer_in(answer), Reference::default()).await
@@ -215,7 +215,7 @@ pub(super) async fn adjust(mut caller: Caller) -> Result<Response, Problem> {
     let (AdjustRequest { amount, expires_in_s, by, .. }, keyed) =
         AdjustRequest::read(&mut caller).await?;
     let (amount, lifetime_s) = (amount.map(|it| it.0), lifetime_s(expires_in_s)?);
-    let (hold, by) = caller.hold_in_path(by).await?;
+    let (hold, by) = caller.hold_in_path(by, keyed.key).await?;
     caller.ensure_level_for("adjusting a hold").await?;
     let (now, id) =
         (caller.in_time(caller.app.client.time()).await?, key_for((hold, by), keyed.key));
@@ -271,15 +271,18 @@ pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
 }
 
 impl Caller {
-    /// The hold in the path, and its payee if that is who the call is `by`.
+    /// The hold in the path, and its payee if that is who the call with this `key` is `by`.
     async fn hold_in_path(
         &mut self,
         by: Option<Text<Naming>>,
+        key: Key,
     ) -> Result<(HoldId, Option<AccountId>), Problem> {
         let Text(id) = self.path::<Text<Marked<HoldId>>>().await?;
         let asker = self.subject(by.map_or(id.0.payer.into(), |it| it.0)).await?;
+        let by = by.map(|_| asker);
         self.ensure_shown(id.0.payer).await?;
-        Ok((id.on(self.app.mark())?, by.map(|_| asker)))
+        self.ensure_new(key_for((id.0, by), key))?;
+        Ok((id.on(self.app.mark())?, by))
     }
 
     /// Changes a hold, whose payee may be who the call is `by`.

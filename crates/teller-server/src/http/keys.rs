@@ -32,6 +32,7 @@ const CANCEL: &str = "/cancel";
 struct ReadRequest {
     account: Text<Naming>,
     key: String,
+    #[serde(default, deserialize_with = "fields::not_null")]
     hold: Option<Text<Marked<HoldId>>>,
 }
 
@@ -40,6 +41,7 @@ struct ReadRequest {
 struct CancelRequest {
     account: Text<Naming>,
     key: String,
+    #[serde(default, deserialize_with = "fields::not_null")]
     hold: Option<Text<Marked<HoldId>>>,
     #[serde(default)]
     wait_for: Text<WaitFor>,
@@ -125,6 +127,10 @@ impl Caller {
 
     /// The key under which a call about `hold` runs, if the account of `id` makes it with that key.
     async fn key_on_hold(&self, id: ScopedKey, hold: Marked<HoldId>) -> Result<ScopedKey, Problem> {
+        self.ensure_new(key_for(
+            (hold.0, Some(id.scope).filter(|&it| it != hold.0.payer)),
+            id.key,
+        ))?;
         let hold = hold.on(self.app.mark())?;
         if id.scope == hold.payer {
             return Ok(id);

@@ -23,6 +23,7 @@ mod reads;
 mod reason;
 mod refund_claims;
 mod refunds;
+mod restored;
 mod statements;
 mod timing;
 mod transfers;

@@ -10,7 +10,7 @@ use futures_util::future::Either;
 use kedge_client::Error;
 use kedge_ledger::HoldFault;
 use kedge_service::{Cursor, Naming, Refusal};
-use kedge_teller::{Failure, InvalidPayment, Transfer, Unrefundable};
+use kedge_teller::{Effect, Failure, InvalidPayment, Transfer, Unrefundable};
 use serde::{Serialize, Serializer};
 
 use super::{Reason, respond, views::TransferView, writes::Names};
@@ -45,6 +45,8 @@ enum Extra {
     Condition(Unrefundable),
     /// What an entry's route finds the step by.
     Cause(Failure),
+    /// What the key's request did, or `None` if a restore has lost it.
+    Effect(Option<Effect>),
 }
 
 impl Problem {
@@ -76,6 +78,11 @@ impl Problem {
     /// Adds as much as is known of the key's outcome.
     pub(super) fn with_transfer(self, transfer: Transfer, currencies: Arc<Currencies>) -> Self {
         Self { extra: Some(Box::new(Extra::Transfer(transfer, currencies))), ..self }
+    }
+
+    /// Adds all that is left of the key's outcome.
+    pub(super) fn with_effect(self, effect: Effect) -> Self {
+        Self { extra: Some(Box::new(Extra::Effect(Some(effect)))), ..self }
     }
 
     pub(super) fn unknown_payee(name: Naming) -> Self {
@@ -206,10 +213,17 @@ impl From<Failure> for Problem {
             Failure::Full(_) | Failure::Unavailable(Some(Refusal::Overloaded { .. })) => {
                 Reason::Overloaded
             }
-            Failure::Restored
-            | Failure::DoneBeforeRestore
-            | Failure::UnknownBeforeRestore
-            | Failure::SpentBeforeRestore => Reason::RestoredLedger,
+            Failure::Restored => Reason::RestoredLedger,
+            Failure::OldKey(effect) => {
+                return Self::new(Reason::RestoredLedger, failure).with_effect(effect);
+            }
+            Failure::Forgotten(effect) => {
+                return Self::new(Reason::NotKept, failure).with_effect(effect);
+            }
+            Failure::LostAmounts => {
+                let extra = Some(Box::new(Extra::Effect(None)));
+                return Self { extra, ..Self::new(Reason::RestoredLedger, failure) };
+            }
             Failure::Refused(refusal) => return Error::Refused(refusal).into(),
             Failure::BadLane(_) | Failure::LoanChanged | Failure::Unavailable(_) => {
                 Reason::Unavailable
@@ -267,13 +281,20 @@ impl Serialize for Problem {
             from: Option<String>,
             #[serde(skip_serializing_if = "Option::is_none")]
             condition: Option<&'static str>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            effect: Option<&'static str>,
         }
 
         let reason: &str = self.reason.into();
         let (transfer, from) = match self.extra.as_deref() {
             Some(Extra::Transfer(it, known)) => (Some(TransferView::new(it, known)), None),
             Some(Extra::Kept(cursor)) => (None, Some(cursor.to_string())),
-            Some(Extra::Payee(_) | Extra::Cause(_) | Extra::Condition(_)) | None => (None, None),
+            Some(Extra::Payee(_) | Extra::Cause(_) | Extra::Condition(_) | Extra::Effect(_))
+            | None => (None, None),
+        };
+        let effect = match self.extra.as_deref() {
+            Some(Extra::Effect(effect)) => Some(effect.map_or("lost", Into::into)),
+            _ => None,
         };
         let view = View {
             r#type: format!("urn:kedge:problem:{reason}"),
@@ -284,6 +305,7 @@ impl Serialize for Problem {
             outcome: match self.reason {
                 Reason::Unknown => "unknown",
                 Reason::WaitTimedOut | Reason::PartlyReturned => "acknowledged",
+                Reason::NotKept if effect.is_some() => "acknowledged",
                 _ => "refused",
             },
             retry_after_ms: self.reason.is_transient().then_some(RETRY_AFTER.as_millis()),
@@ -291,6 +313,7 @@ impl Serialize for Problem {
             step: self.step,
             transfer,
             from,
+            effect,
             condition: match self.extra.as_deref() {
                 Some(Extra::Condition(why)) => Some(why.into()),
                 _ => None,

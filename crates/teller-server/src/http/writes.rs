@@ -288,6 +288,9 @@ impl Caller {
         id: ScopedKey,
         made: Result<Task, Problem>,
     ) -> Result<Answer, Problem> {
+        if self.app.teller.old_keys.is_some() {
+            Box::pin(self.heed_restore(id, made.as_ref().ok())).await?;
+        }
         if let Some(flaw) = self.flaw {
             Box::pin(self.excuse(id, flaw)).await?;
         }

@@ -3,12 +3,12 @@
 //! Such a member may have a longer retention. It is done without only if a majority has pruned the
 //! block, and one of those knows that no colleague keeps more.
 
-use kedge_ledger::{MAJORITY, SEATS, Seat};
-use kedge_service::{Counter, Refusal, Reply, Request};
+use kedge_ledger::{CallKind, Digest, KeyedRequest, MAJORITY, SEATS, Seat};
+use kedge_service::{Counter, Refusal, Reply, Request, Usage};
 use rand::seq::IteratorRandom;
 
 use super::{Inquiry, InquiryId, Topic};
-use crate::{Failure, Question, Response, Teller, teller::Purpose};
+use crate::{Effect, Failure, Question, Response, Teller, calls::Item, teller::Purpose};
 
 impl Inquiry {
     pub(super) fn note_refusal(&mut self, seat: Seat, refusal: Refusal) {
@@ -66,11 +66,35 @@ impl Teller {
             if topic == Topic::Content && self.read_debits(entry.item) {
                 continue;
             }
-            // A write's key is used by now, and a refusal would be taken for a no.
-            match self.calls.get(entry.item).is_some_and(|item| item.work.is_write()) {
-                true => self.expire(entry.item),
-                false => self.calls.fail(entry.item, Failure::Refused(Refusal::NotKept)),
+            // A write's key is used by now, and a bare refusal would be taken for a no.
+            match self
+                .calls
+                .get(entry.item)
+                .filter(|item| item.work.is_write())
+                .map(|it| it.effect())
+            {
+                Some(Some(effect)) => self.calls.fail(entry.item, Failure::Forgotten(effect)),
+                Some(None) => self.expire(entry.item),
+                None => self.calls.fail(entry.item, Failure::Refused(Refusal::NotKept)),
             }
         }
+    }
+}
+
+impl Item {
+    /// What its key's row shows, if no more than that has been read.
+    fn effect(&self) -> Option<Effect> {
+        let used = self.used.as_ref().filter(|it| !it.is_whole)?;
+        // The row of an entry that travels says only that it has set out.
+        let kind = self.work.digest().and_then(Digest::kind);
+        let may_travel = self.work.request().map_or(
+            matches!(kind, Some(CallKind::Entry | CallKind::Exchange)),
+            KeyedRequest::travels,
+        );
+        Some(match Usage::of_outcome(used.outcome) {
+            Usage::Done if may_travel => Effect::Unknown,
+            Usage::Done => Effect::CarriedOut,
+            _ => Effect::NoEffect,
+        })
     }
 }

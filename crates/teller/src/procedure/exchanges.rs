@@ -116,16 +116,27 @@ impl Exchange {
             |it: &Account| it.takes(buy.currency) && it.can_pay(buy.currency, need).is_ok();
         let dealer = dealer.filter(can_fund).ok_or(Failure::CannotFund(buy.payer))?;
         if !dealer.terms.remote_debits && buy.payer.bucket() != sell.payer.bucket() {
-            let step = Step::RemoteDebits(Some(buy.payer), true);
-            // A loss of blocks that took this would have the exchange declined.
-            let (desk, key) = (desk.until(WaitFor::Final), own_key("opt in", &self.id));
-            let change = request(buy.payer, Kind::Update.digest(&step), [step], key.into());
-            desk.write(change).await.map_err(Halt::aside)?;
+            self.opt_dealer_in(desk).await?;
         }
         desk.await_final_openings([sell.payee, buy.payee]).await?;
         let mut entry = self.paid_by(buy.payer);
         entry.remarks.assumes = Assumption::Payees;
         Ok(entry)
+    }
+
+    /// A restore can keep an opt-in's key and undo its exchange. That key says nothing of the caller's, so
+    /// the next is taken.
+    async fn opt_dealer_in(&self, desk: &Desk) -> Result<(), Halt> {
+        // A loss of blocks that took this would have the exchange declined.
+        let (desk, dealer) = (desk.until(WaitFor::Final), self.buy.payer);
+        let (step, mut key) = (Step::RemoteDebits(Some(dealer), true), own_key("opt in", &self.id));
+        loop {
+            match desk.write(request(dealer, Kind::Update.digest(&step), [step], key.into())).await
+            {
+                Err(halt) if halt.is_for_old_key() => key = own_key("opt in again", &key),
+                written => return written.map(drop).map_err(Halt::aside),
+            }
+        }
     }
 
     /// Each try but the first looks at the `payers` again.

@@ -13,7 +13,7 @@ use super::{
     Keyed,
     desk::{Desk, Halt},
 };
-use crate::{Answer, Failure, Status, Task, Transfer, WaitFor, kind::own_key, task::Work};
+use crate::{Answer, Effect, Failure, Status, Task, Transfer, WaitFor, kind::own_key, task::Work};
 
 /// A call that a hold's payee makes.
 #[derive(Clone, Copy, Debug)]
@@ -86,9 +86,13 @@ impl PayeesCall {
                         .ok_or(Failure::Unknown.into())
                         .map(Some);
                 }
+                // That use may have been a cancellation.
+                Err(Halt::Failed(why)) if why.effect() == Some(Effect::NoEffect) => {
+                    return Err(why.into());
+                }
                 Ok(_)
                 | Err(Halt::Failed(
-                    Failure::NotFound | Failure::DoneBeforeRestore | Failure::UnknownBeforeRestore,
+                    Failure::NotFound | Failure::OldKey(_) | Failure::Forgotten(_),
                 )) => {}
                 Err(halt) => return Err(undecided(halt).into()),
             }
@@ -128,7 +132,8 @@ impl PayeesCall {
                     Failure::NotOwner(_)
                     | Failure::NotAllowed(_)
                     | Failure::NoSuchAccount(_)
-                    | Failure::DoneBeforeRestore,
+                    | Failure::OldKey(_)
+                    | Failure::Forgotten(_),
                 )) => {}
                 Err(halt) => return Err(undecided(halt)),
             }
@@ -213,6 +218,8 @@ pub(super) async fn cancel_noticed(desk: &Desk, id: ScopedKey) -> Result<Option<
 /// What a caller is told of a `halt` that is about another key than its own.
 fn undecided(halt: Halt) -> Failure {
     match halt {
+        Halt::Failed(Failure::OldKey(_)) => Failure::OldKey(Effect::Unknown),
+        Halt::Failed(Failure::Forgotten(_)) => Failure::Forgotten(Effect::Unknown),
         Halt::Failed(why) => why,
         Halt::Unfinished(_) => Failure::Unavailable(None),
     }

@@ -371,15 +371,8 @@ async fn is_in(desk: &Desk, till: AccountId, payment: OrderId) -> Result<bool, H
 
 impl Halt {
     /// Whether the key was used before a restore. What such a fill brought is left over.
-    fn is_for_old_key(&self) -> bool {
-        matches!(
-            self,
-            Self::Failed(
-                Failure::DoneBeforeRestore
-                    | Failure::UnknownBeforeRestore
-                    | Failure::SpentBeforeRestore
-            )
-        )
+    pub(super) fn is_for_old_key(&self) -> bool {
+        matches!(self, Self::Failed(why) if why.effect().is_some())
     }
 
     /// The same about a write that is not the caller's own, whose outcome the caller must not be shown.

@@ -72,6 +72,30 @@ fn silent_members_are_done_without_only_if_a_majority_has_pruned_and_none_keeps_
     }
 }
 
+#[test]
+fn a_resend_whose_block_is_gone_is_told_for_good_what_its_key_did() {
+    let (parties, key) = ((account(2), account(4)), Key([1; 16]));
+    let sweep = Task::sweep(parties, Currency::FIRST, Reference::default(), key.into()).unwrap();
+    let request = sweep.0.request().unwrap().clone();
+    let declined = Outcome::Declined { step: 0, why: kedge_ledger::Decline::Frozen };
+    for (outcome, effect) in [
+        (Outcome::Done { records: 1 }, crate::Effect::CarriedOut),
+        (declined, crate::Effect::NoEffect),
+    ] {
+        let (place, digest) = (Place { height: Height(3), index: 1 }, request.digest);
+        let row = KeyUse { digest, outcome, place, first: None };
+        let mut rig = Rig::new();
+        let call = rig.call([sweep.clone()], WaitFor::Acknowledged);
+        let read = |node: NodeId, question: &Request| match question {
+            Request::Query(_) => Some(Err(Refusal::NotKept)),
+            Request::Status => Some(Ok(status_of(node, true))),
+            _ => member(node, question, 5, KeyStatus::Used(row)),
+        };
+        rig.run(2100, read, execute);
+        assert_eq!(rig.outcome(call), Err(Failure::Forgotten(effect)));
+    }
+}
+
 /// TF1. The silent members' indexes may have a key that the others have lost, and a refusal is the
 /// same for a loss as for a retention.
 #[test]

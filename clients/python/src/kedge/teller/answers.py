@@ -245,6 +245,7 @@ class Problem(Model):
     transfer: Transfer | None = None
     kept_from: str | None = Field(default=None, validation_alias="from")
     """Where what is left of a pruned statement begins."""
+    effect: str | None = None
 
 
 class BatchError(Model):

@@ -66,7 +66,9 @@ class Outcome(Generic[M]):
             kind = errors.Unknown
         else:
             kind = errors.Refused
-        return self._error(kind, problem.reason, problem.detail)
+        error = self._error(kind, problem.reason, problem.detail)
+        error.effect = problem.effect
+        return error
 
     def _error(self, kind: type[errors.KedgeError], reason: str, detail: str) -> errors.KedgeError:
         error = kind(reason, detail)
