@@ -26,4 +26,5 @@ A payment to a bucket that has just arrived is told about a second later, and so
 - `a_payment_that_comes_back_within_one_shard_is_told_only_once_that_is_final`
 - `a_credit_is_told_only_once_the_adoption_of_its_payees_bucket_is_final`
 - `a_credit_that_is_kept_back_holds_up_no_later_one_of_its_channel`
+- `test_a_leg_of_the_deciding_stay_is_not_called_final_before_its_block_is`
 - In the simulator, `a_return_that_rests_on_a_lost_closing_is_not_called_final` and `a_credit_that_rests_on_a_lost_adoption_is_not_called_final`
