@@ -22,7 +22,7 @@ The loop sees every reply that a procedure's tasks get. If one shows something t
 - A write is signed only if its key's lookup has the noted count, and members skip a batch that was signed for another. If the bucket has moved since the read, the procedure begins again too, since the former home may have lost blocks first.
 - Any other answer that took further steps waits until two members of each noted shard give the same count. All the procedures that wait share one question.
 
-Procedures have no part in this, so none can forget it. The premises of refunds and of declined captures are deleted.
+Procedures have no part in this, so none can forget it. Refunds and declined captures still name a premise with `Desk::after`, which this rule makes needless. It has yet to be deleted.
 
 ## What it cannot do
 
