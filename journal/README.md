@@ -326,3 +326,17 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 750 [Test programs side by side](decisions/750-test-programs-side-by-side.md)
 - 751 [Tests that raced with their ledgers](decisions/751-tests-that-raced.md)
 - 760 [Following the manual](decisions/760-following-the-manual.md)
+
+## Level 6, and the causes of the bugs of 4a168be5
+
+- 800 [What came after 4a168be5 takes level 6](decisions/800-level-6.md)
+- 805 [Silence is no answer](decisions/805-silence.md)
+- 806 [A link carries nothing twice, and a deadline runs from the last byte](decisions/806-links-carry-nothing-twice.md)
+- 810 [An arrival's end is kept back unless it is sure](decisions/810-an-end-is-kept-back-unless-it-is-sure.md)
+- 811 [A call of several steps begins again after a loss](decisions/811-a-call-begins-again-after-a-loss.md)
+- 812 [The simulator rebuilds a shard just after an answer](decisions/812-rebuilds-just-after-an-answer.md)
+- 813 [Old members hear of a rebuild through the store, and have no lease](decisions/813-no-lease-for-a-shard.md)
+- 815 [One account of each leg](decisions/815-one-account-of-each-leg.md)
+- 816 [Notices of a payee's keys](decisions/816-notices-of-a-payees-keys.md)
+- 820 [Payout files with no classifier](decisions/820-payout-files-with-no-classifier.md)
+- 830 [A restored key has an effect, and the caller reads only that](decisions/830-a-restored-key-has-an-effect.md)

@@ -799,3 +799,58 @@ These were open at 1858dafc, and have ended since. Some were found later than 24
 - [VF1. A lie in the keyed check changed the wrong payment](vf1-a-lie-that-changed-the-wrong-payment.md)
 - [VF2. `kedge dev` gave up on a slow first switch of level](vf2-dev-gave-up-on-a-slow-switch.md)
 - [W33 and TN1. Refunds that a payee signed added up to more than their leg](w33-refunds-beyond-their-leg.md)
+
+## Bugs of 4a168be5
+
+These were found in that release, or in the work that followed it. Each file says how its bug ended, and [the known issues](../../docs/reference/known-issues.md) list what is still open.
+
+- [B22, B64 and D69. Three promises that broke on a starved machine](b22-b64-d69-three-promises-of-time.md)
+- [CG1 and D142. Two wrong answers about entries that travel](cg1-a-carried-legs-id-was-guessed.md)
+- [FH2. On a slow disk, a member stayed "filling history"](fh2-old-blocks-never-had-their-turn.md)
+- [LV1. Level 5 grew after it was released](lv1-level-5-grew-after-its-release.md)
+- [SU14. A large call was never paid over a slow link from its teller](su14-a-slow-upload.md)
+- [U16. A program that paid with no key paid twice after a crash](u16-a-payment-with-no-key.md)
+- [X10. A last backup lacked final payments, and did not say so](x10-a-short-backup-did-not-say-so.md)
+- [X13. Two senders of one unsalted order are both told of it](x13-two-senders-of-one-unsalted-order.md)
+- [X24 and X25. Two tests failed by chance](x25-a-test-counted-questions-about-the-roster.md)
+- [X3, X8. Reads of a period looked whole when they were not](x3-x8-reads-of-a-period-that-looked-whole.md)
+- [YA5. A debtor's past funds were called its balance](ya5-a-debtors-past-funds-were-called-its-balance.md)
+- [YB3. A burst left Python's process without descriptors](yb3-a-burst-left-python-without-files.md)
+- [YB4. A running Python client learned of no spare](yb4-a-running-client-learned-of-no-spare.md)
+- [YB6. A float still lent just after debts were allowed](yb6-a-float-lent-after-debts-were-allowed.md)
+- [YB7. A closed account was lent to](yb7-a-closed-account-was-lent-to.md)
+- [YC1. A restore gave back an opt-in, and a limit that had been lowered](yc1-a-restore-gave-rights-back.md)
+- [YC3. A whole backup lacked an entry that was acknowledged before it began](yc3-a-backup-lacked-an-acknowledged-entry.md)
+- [YC4. After a partial restore, a new customer's entry paid its sponsor's leg twice](yc4-a-new-customers-entry-paid-twice.md)
+- [YC5. An export lacked ceilings, opt-ins and the right to make money](yc5-an-export-lacked-terms.md)
+- [ZC1. Silence made a main member healthy without its deposits](zc1-silence-made-a-main-member-healthy.md)
+- [ZC2, ZW1, ZW2. Repeats kept slow links full after their cause had gone](zc2-zw1-zw2-repeats-flooded-slow-links.md)
+- [ZE1, ZF1. A final `returned` became `credited` after a rebuild, and the other way round](ze1-zf1-a-final-outcome-changed.md)
+- [ZE11, ZO3, SU2, OU13, ZE10. A hold that had changed could not be read](ze11-a-changed-hold-could-not-be-read.md)
+- [ZE16, ZK5, SU5, OU3, ZK2. An unpaid bill was called paid](ze16-an-unpaid-bill-was-called-paid.md)
+- [ZE2, ZE3, ZF7. A leg of 500 had 1,000 refunded across a rebuild](ze2-ze3-zf7-refunds-across-a-rebuild.md)
+- [ZE4, SU1, OU1, SU11, ZE15. An entry was made in part, or got 402 while steps stood](ze4-an-entry-was-made-in-part.md)
+- [ZE5, ZK3, SU4, OU4, SU8, ZR1, SU13, SU16. Events and answers misread an entry](ze5-events-named-the-wrong-legs.md)
+- [ZE7, SU6, ZR3. A capture of a live hold got `expired`](ze7-a-capture-of-a-live-hold-expired.md)
+- [ZF11 and X18. `bootstrap` took silence for a stopped ledger](zf11-a-mark-in-an-old-copy-of-the-store.md)
+- [ZF2 and ZF12. A payout line was paid twice across a rebuild](zf2-a-line-was-sent-in-sight-of-a-lost-release.md)
+- [ZF3. A run paid all its equal lines, and reported some as declined](zf3-paid-lines-were-reported-as-declined.md)
+- [ZF4. A payment to a till hid who had lent](zf4-a-payment-to-a-till-hid-the-lender.md)
+- [ZF5. The example marketplace's 409 was not its last word](zf5-the-marketplaces-409-was-not-its-last-word.md)
+- [ZF8. After a restore, the resend of an entry paid more than the entry had](zf8-a-resent-sweep-paid-more.md)
+- [ZF9, ZF10. A free key got `key_reused`, and a live hold got 404](zf9-zf10-a-call-went-on-at-a-rebuilt-committee.md)
+- [ZK1, ZK7, CN22b, ZK4 and X9. A payout line was paid again after its file changed](zk1-a-respelled-line-was-paid-again.md)
+- [ZK6. `kedge follow --from` skipped final records after a rebuild](zk6-follow-skipped-final-records.md)
+- [ZK8, OU2. A payee's key that had paid was called cancelled](zk8-a-payees-paid-key-was-cancelled.md)
+- [ZL1, SU9. A payee got 403 for its own hold](zl1-a-payee-got-403-for-a-timeout.md)
+- [ZL2, ZE13. A large entry's answer did not decode](zl2-a-large-answer-did-not-decode.md)
+- [ZO1 and YC2. After a restore, a key that had paid nobody was called carried out](zo1-an-unpaid-key-was-called-carried-out.md)
+- [ZO2. A payee's capture was paid twice after a restore](zo2-a-payees-capture-was-paid-twice.md)
+- [ZO5. After a restore, an import exited 0 and left customers with nothing](zo5-an-import-left-customers-unfunded.md)
+- [ZO6. After a partial backup, the manual's resends reached further back than the list of keys](zo6-resends-reached-past-the-keys.md)
+- [ZO8. After a signed loss, a resent hold or entry got 504 at every try](zo8-a-resend-was-unknown-for-ever.md)
+- [ZR4, ZR7, ZE6. A refund got another leg's answer, or none](zr4-a-refund-got-another-legs-answer.md)
+- [ZU3. Two rebalances undid each other, and one exited 0 with its shard full](zu3-two-rebalances-undid-each-other.md)
+- [ZU5, OU12. Some readers did not take a sub-account's name](zu5-ou12-names-that-only-some-readers-took.md)
+- [ZU6. A first dealt number that left no room was signed, for good](zu6-a-first-dealt-number-with-no-room.md)
+- [ZW4. A store behind a slow link never caught up after an outage](zw4-a-store-on-a-slow-link.md)
