@@ -34,7 +34,7 @@ References are compared byte for byte, and in no other way. Each of the payer's 
 A file that is partly paid also reads its payees. A dry run with 50,000 of them took 6 s.
 
 - A second file from one payer needs `--run`, and one that follows files of 4a168be5 needs `--after-checking` once.
-- A line `invoice-41` is refused beside a teller's payment `invoice-42` on the same terms, until it is checked. That is the price of refusing the rounded number.
+- A line `invoice-41` is refused beside a teller's payment `invoice-42` on the same terms, until it is checked. That is the price of refusing the rounded number. If a released hold had the line's very reference, the ledger shows that the line was not respelled, and only payments by nonce hold it back, since no file pays by key. A program that holds a bill under one spelling and pays it by key under another is then not caught.
 - With `--after`, last month's invoice in other capitals is paid again. The old rule caught that for up to 16 bytes. The very same reference is still refused.
 - A name that is used for a second file, with the same terms, has that file reported as paid. The command says so on stderr, and cannot know.
 - A run of one line takes two nonces, since only a batch has metadata.

@@ -70,6 +70,18 @@ impl Client {
     /// [`Error::Unknown`] if the ledger has lost that record.
     #[boxed]
     pub async fn payout_metadata(&self, debit: &Recorded) -> Result<Option<Vec<u8>>, Error> {
+        let request = self.request_of_debit(debit).await?;
+        Ok(request.filter(|it| it.digest == NO_DIGEST).map(|it| it.metadata))
+    }
+
+    /// Whether a caller made the payment `id` under an idempotency key of its own, and so not by nonce.
+    #[boxed]
+    pub async fn is_payment_by_key(&self, id: OrderId) -> Result<bool, Error> {
+        let debit = self.order(id).await?.ok_or(Error::Unknown)?;
+        Ok(self.request_of_debit(&debit).await?.is_some_and(|it| it.digest != NO_DIGEST))
+    }
+
+    async fn request_of_debit(&self, debit: &Recorded) -> Result<Option<KeyedRequest>, Error> {
         let Some(order) = debit.record.order() else { return Ok(None) };
         let request = match self.trace(debit.shard, Probe::Transfer(order.id())).await {
             Some(Trace::Transfer(now, request)) if now.is_same(debit) => request.map(|it| *it),
@@ -77,10 +89,7 @@ impl Client {
         };
         match request {
             Some(it) if !it.records.contains(&debit.record) => Err(Error::Unknown),
-            it => Ok(it
-                .map(|it| it.request)
-                .filter(|it| it.digest == NO_DIGEST)
-                .map(|it| it.metadata)),
+            it => Ok(it.map(|it| it.request)),
         }
     }
 

@@ -1,8 +1,9 @@
 //! Which of a payer's lines its statement shows to be paid, or perhaps paid.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
+use kedge_client::Client;
 use kedge_ledger::{AccountId, Nonce, Reference, Transfer};
 use kedge_service::Recorded;
 
@@ -25,6 +26,8 @@ pub(super) struct Paid<'a> {
     /// The runs of those transfers.
     other_runs: HashMap<Nonce, Run>,
     strays: Strays,
+    /// Those of the file's references that a released hold has had.
+    attested: HashSet<[u8; 16]>,
     /// The user has confirmed that the file repeats no order below this nonce.
     checked_below: Nonce,
     /// The reference that each leg of a capture has paid on behalf of its hold.
@@ -46,6 +49,7 @@ impl<'a> Paid<'a> {
             exact: lines.iter().flat_map(references).collect(),
             other_runs: HashMap::new(),
             strays: Strays::new(checked_below),
+            attested: HashSet::new(),
             checked_below,
             captured: BTreeMap::new(),
             sent: HashMap::new(),
@@ -126,6 +130,23 @@ impl<'a> Paid<'a> {
         }
     }
 
+    /// Notes that the hold which `placed` has made has ended, and has paid nobody.
+    pub(super) fn release(&mut self, placed: Transfer) {
+        self.remove(placed);
+        if self.exact.contains_key(&placed.reference.0) {
+            self.attested.insert(placed.reference.0);
+        }
+    }
+
+    pub(super) fn is_attested(&self, payout: &Payout) -> bool {
+        self.attested.contains(&payout.request.reference.0)
+    }
+
+    /// Asks what tells [strays](super::strays) from attested lines, if there are any.
+    pub(super) async fn trace_strays(&mut self, client: &Client) -> Result<()> {
+        if self.attested.is_empty() { Ok(()) } else { self.strays.trace(client).await }
+    }
+
     /// Takes account of all that has been noted. It must come before any question.
     pub(super) fn settle(&mut self, payouts: &[&Payout]) {
         let mut run = std::mem::take(&mut self.run);
@@ -142,7 +163,7 @@ impl<'a> Paid<'a> {
     /// file was checked.
     pub(super) fn ensure_unpaid(&self, payout: &Payout) -> Result<()> {
         self.run.ensure_unchanged(self.checked_below)?;
-        self.strays.ensure_none_like(payout)
+        self.strays.ensure_none_like(payout, self.is_attested(payout))
     }
 
     /// Fails if the run has a payment with no line, and adds the others that may be `unpaid` lines to `doubts`.

@@ -2,35 +2,47 @@
 //!
 //! Any of them may be a line whose reference has been spelled anew, and no rule can tell that from the
 //! two texts. So the texts are not looked at: a line is held back until the user says that it is new.
+//!
+//! The ledger can say so too. A line is *attested* if its payer has had a hold with its very reference, so no
+//! edit has made that of another. An edit of a copy can still have made another of it. But no file pays by
+//! key, so only payments by nonce hold such a line back.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, btree_map::Entry};
 
 use anyhow::{Result, bail};
+use futures_util::future::try_join_all;
+use kedge_client::Client;
 use kedge_ledger::{AccountId, Amount, Nonce, OrderId, Reference, Transfer};
 
 use super::run::{Terms, terms, terms_of};
 use crate::pay::read::{Payout, Run};
 
+/// So many of a payer's newest strays are asked about. Any other counts as a payment by nonce.
+const MAX_TRACED: usize = 256;
+
 #[derive(Default)]
 pub(super) struct Strays {
     all: BTreeMap<Nonce, (Transfer, Option<Run>)>,
     by_terms: BTreeSet<(Terms, Nonce)>,
+    /// For those that have been asked about, whether each was made by key.
+    by_key: HashMap<Nonce, bool>,
     /// Where each run that has been seen begins, by its reference.
     starts: HashMap<[u8; 16], Nonce>,
     /// The user has confirmed that the file repeats no order below this nonce.
     cleared_below: Nonce,
 }
 
-/// What the lines that would be sent have for terms.
+/// The payees and the amounts of the lines that would be sent.
 pub(super) struct Unpaid {
-    payees: HashSet<AccountId>,
-    amounts: HashSet<Amount>,
+    all: (HashSet<AccountId>, HashSet<Amount>),
+    unattested: (HashSet<AccountId>, HashSet<Amount>),
 }
 
 impl Unpaid {
-    pub(super) fn new(lines: &[&Payout]) -> Self {
-        let (payees, amounts) = lines.iter().map(|it| terms(it)).unzip();
-        Self { payees, amounts }
+    pub(super) fn new(all: &[&Payout], unattested: &[&Payout]) -> Self {
+        let [all, unattested] =
+            [all, unattested].map(|lines| lines.iter().map(|it| terms(it)).unzip());
+        Self { all, unattested }
     }
 }
 
@@ -85,13 +97,26 @@ impl Strays {
         }
     }
 
+    /// Finds out which of them were made by key.
+    pub(super) async fn trace(&mut self, client: &Client) -> Result<()> {
+        let newest = self.all.values().rev().take(MAX_TRACED).map(|(it, _)| it.id());
+        let ask = async |id: OrderId| anyhow::Ok((id.nonce, client.is_payment_by_key(id).await?));
+        let found =
+            try_join_all(newest.filter(|it| !self.by_key.contains_key(&it.nonce)).map(ask)).await?;
+        self.by_key.extend(found);
+        Ok(())
+    }
+
+    fn is_by_key(&self, nonce: Nonce) -> bool {
+        self.by_key.get(&nonce) == Some(&true)
+    }
+
     /// Fails if one has the line's payee and amount. It is asked as each line is sent, since another copy of
     /// the file may be paid meanwhile.
-    pub(super) fn ensure_none_like(&self, payout: &Payout) -> Result<()> {
+    pub(super) fn ensure_none_like(&self, payout: &Payout, is_attested: bool) -> Result<()> {
         let terms = terms(payout);
-        let Some((_, nonce)) =
-            self.by_terms.range((terms, Nonce(0))..=(terms, Nonce(u64::MAX))).next()
-        else {
+        let mut like = self.by_terms.range((terms, Nonce(0))..=(terms, Nonce(u64::MAX)));
+        let Some((_, nonce)) = like.find(|(_, it)| !(is_attested && self.is_by_key(*it))) else {
             return Ok(());
         };
         let (paid, run) = &self.all[nonce];
@@ -106,10 +131,10 @@ impl Strays {
             if paid.nonce < cleared_below {
                 break;
             }
-            if is_named
-                && !unpaid.payees.contains(&paid.payee)
-                && !unpaid.amounts.contains(&paid.amount)
-            {
+            let (payees, amounts) =
+                if self.is_by_key(paid.nonce) { &unpaid.unattested } else { &unpaid.all };
+            let shares_term = payees.contains(&paid.payee) || amounts.contains(&paid.amount);
+            if payees.is_empty() || (is_named && !shares_term) {
                 continue;
             }
             doubts.example.get_or_insert_with(|| describe(paid, run.as_ref()));

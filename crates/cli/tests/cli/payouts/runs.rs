@@ -165,6 +165,27 @@ fn a_payment_outside_any_run_holds_a_like_line_back_until_it_is_checked() {
     assert_paid_once(&dev, 4);
 }
 
+/// The hold shows that nothing has respelled the line. But a respelled copy of its file may have been paid.
+#[test]
+fn the_line_of_a_released_hold_is_held_back_by_payments_by_nonce_and_by_no_tellers() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    let file = |payer, reference: &str, flags| {
+        table(&dev, &format!("{payer};1{payer};50;{reference}"), flags)
+    };
+    for payer in 1..=3 {
+        let hold = dev.ask(&format!("hold place {payer} 1{payer} 50 --reference invoice-1"));
+        dev.ask(&format!("hold release {}", hold["id"].as_str().unwrap()));
+    }
+    dev.ask("transfer pay 1 11 50 --reference invoice-2");
+    refuse(&mut file(1, "Invoice-2", ""), "No line has that reference");
+    succeed(&mut file(1, "invoice-1", ""));
+    for (payer, flags) in [(2, ""), (3, "--run jan")] {
+        succeed(&mut file(payer, "INVOICE-1", flags));
+        refuse(&mut file(payer, "invoice-1", ""), "No line has that reference");
+    }
+    assert_eq!([11, 12, 13].map(|it| balance(&dev, it) - BALANCE), [100, 50, 50]);
+}
+
 #[test]
 fn a_long_run_with_a_long_name_goes_in_whole_batches_and_tries_a_line_again_that_came_back() {
     const COUNT: u64 = 9000;
