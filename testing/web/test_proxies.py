@@ -46,7 +46,8 @@ def test_a_key_that_pays_is_read_and_not_cancelled_behind_a_proxy(teller: Teller
     assert summary(teller.pay(1, 2, 5, key)) == (200, "credited")
     path = f"/v1/accounts/1/keys/{quote(key, safe='')}"
     assert sent_raw(teller, "GET", tidied(path)) == (200, "credited")
-    assert sent_raw(teller, "POST", tidied(f"{path}/cancel")) == (200, "credited")
+    for passed_on in (path, tidied(path), tidied(unquote(path))):
+        assert sent_raw(teller, "POST", f"{passed_on}/cancel") == (400, "malformed")
     for call in ("read", "cancel"):
         assert summary(by_body(teller, call, key)) == (200, "credited")
 

@@ -71,7 +71,8 @@ def test_a_key_pays_once_however_it_is_sent_and_reads_back_the_same(teller):
     batch = teller.call("POST", "/v1/transfers/batch", json={"transfers": [respelled]}).json()
     assert batch == {"transfers": [first | {"key": key, "replayed": True}]}
     assert summary(teller.pay(1, 2, 251, key, **fields)) == (409, "key_reused")
-    assert teller.key(1, key, "/cancel").json() == first | {"replayed": True}
+    too_late = teller.call("POST", "/v1/keys/cancel", json={"account": "1", "key": key})
+    assert too_late.json() == first | {"replayed": True}
     assert teller.call("GET", f"/v1/transfers/{first['id']}").json() == first
     assert teller.key(1, key).json().items() < first.items()
     assert (teller.gain(1), teller.gain(2)) == (-250, 250)

@@ -171,6 +171,8 @@ class Tellers:
         self, payer: int, key: str, body: Json, call: str | None = "cancel key", **options: Any
     ) -> Json:
         path = f"{key_path(payer, key)}/cancel"
+        if quote(key, safe="") != key:
+            path, body = "/v1/keys/cancel", body | {"account": str(payer), "key": key}
         return self.call(call, "POST", path, body, payer=payer, key=key, **options)
 
     def status(self, payer: int, key: str, call: str | None = "read key", **options: Any) -> Json:

@@ -90,7 +90,22 @@ pub(super) async fn cancel_by_path(mut caller: Caller) -> Result<Response, Probl
     let wait = if body.is_empty() { Wait::default() } else { parse(&body)? };
     (caller.wait_for, caller.timeout) = (wait.wait_for.0, wait.timeout_ms.0);
     let id = caller.key_in_path(CANCEL).await?;
+    ensure_plain(&caller.head.uri)?;
     caller.cancel_key(id).await
+}
+
+/// A key that a path must encode looks the same as another that a proxy has decoded. To cancel that other
+/// key would tell the caller that its own has paid nobody.
+fn ensure_plain(uri: &Uri) -> Result<(), Problem> {
+    let key = uri.path().splitn(6, '/').nth(5).and_then(|it| it.strip_suffix(CANCEL));
+    let is_unreserved = |it: u8| it.is_ascii_alphanumeric() || b"-._~".contains(&it);
+    if key.is_some_and(|it| it.bytes().all(is_unreserved)) {
+        return Ok(());
+    }
+    Err(Problem::malformed(
+        "a path cancels only a key of ASCII letters, digits, `-`, `.`, `_` and `~`, since a proxy may \
+         decode any other. Send the key in the body of /v1/keys/cancel",
+    ))
 }
 
 /// The answer to a method that the call in this path does not have.
