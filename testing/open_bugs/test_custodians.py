@@ -1,10 +1,7 @@
 """What a teller shows of another custodian's accounts, and what it may do to them."""
 
-import tomllib
-
 from .caller import terms
 from .dev import Dev
-from .ledger import BUCKETS
 from .reading import events_until
 from .test_rights import OTHER_LANES
 from .verdict import open_bug, promise
@@ -93,43 +90,3 @@ def test_a_second_custodian_leaves_the_first_able_to_freeze_its_customer(site, t
     frozen = ledger.teller.update(customer, frozen=True)
     assert not frozen.is_transient, frozen
     promise(frozen.code == 200, frozen)
-
-
-@open_bug("ZF6")
-def test_an_entry_freezes_no_account_that_its_custodian_does_not_own(site, trigger):
-    ledger = Dev(site)
-    teller, parent = ledger.teller, ledger.open(500)
-    foreign = teller.open("own", parent=parent)
-    teller.update(foreign, owner=ledger.new_key("owner.key")).ok()
-    steps = [terms(parent, 2, 1), {"update": foreign, "frozen": True}]
-    made = teller.post("entries", {"steps": steps if trigger else steps[::-1]})
-    assert not made.is_transient, made
-    promise(not teller.account(foreign)["frozen"], made)
-
-
-@open_bug("SU17")
-def test_an_entry_cannot_give_a_dismissed_custodians_lane_away(site, trigger):
-    ledger = Dev(site)
-    teller, account, stranger = ledger.teller, ledger.open(500), ledger.new_key("stranger.key")
-    settings = tomllib.loads((ledger.folder / "teller/teller.toml").read_text())
-    first = int(settings["keys"]["first_lane"])
-    lane = str(first + (int(account) - first) % BUCKETS)
-    if trigger:
-        ledger.ask("teller", "dismiss", first)
-    assert teller.update(lane, owner=stranger).code == 403
-    steps = [{"check": account}, {"update": lane, "owner": stranger}]
-    made = teller.post("entries", {"steps": steps})
-    assert not made.is_transient, made
-    promise(teller.account(lane)["owner"] != stranger, made)
-
-
-@open_bug("ZS2")
-def test_an_entry_that_may_not_freeze_an_account_blames_that_step(site, trigger):
-    ledger = Dev(site)
-    (_, other_owner), own = second_custodian(ledger), ledger.open(500)
-    theirs = str(int(own) % BUCKETS + 3 * BUCKETS)
-    ledger.ask("open", theirs, "--owner", other_owner)
-    change = {"frozen": True} if trigger else {"owner": ledger.new_key("owner.key")}
-    made = ledger.teller.post("entries", {"steps": [terms(own, 2, 1), {"update": theirs} | change]})
-    assert made.code == 403, made
-    promise(made.get("step", 1) == 1, made)

@@ -1,5 +1,7 @@
 //! `POST /v1/entries`: several steps, of which all happen or none.
 
+use std::collections::BTreeSet;
+
 use axum::response::Response;
 use futures_util::future::Either;
 use kedge_ledger::{
@@ -203,7 +205,7 @@ fn each<S, T>(steps: &[S], make: impl Fn(&S) -> Result<T, Problem>) -> Result<Ve
     steps.iter().enumerate().map(|(at, step)| make(step).map_err(|it| it.in_step(at))).collect()
 }
 
-/// The first step that has what the teller or the ledger found fault with.
+/// The step that has what the teller or the ledger found fault with, unless several may be at fault.
 fn step_behind(
     problem: &Problem,
     steps: &[StepRequest],
@@ -216,13 +218,19 @@ fn step_behind(
             steps.iter().position(|step| step.payee().is_some_and(is_it))
         }
         Either::Right(Failure::Hold(step, _)) => Some(step.into()),
+        Either::Right(Failure::NotAllowed(id)) if updates(steps, askers, id).next().is_some() => {
+            // Its owner has been checked. So one of its updates is at fault, or a step after its new owner.
+            let rekeys =
+                |&at: &usize| matches!(&steps[at], StepRequest::Update(it) if it.owner.is_some());
+            let given_away = updates(steps, askers, id).find(rekeys).unwrap_or(usize::MAX);
+            let later = (0..steps.len())
+                .filter(|&at| at > given_away && steps[at].subject(askers[at]) == id);
+            let suspects = BTreeSet::from_iter(updates(steps, askers, id).chain(later));
+            suspects.first().copied().filter(|_| suspects.len() == 1)
+        }
         Either::Right(
             Failure::NoSuchAccount(id) | Failure::NotOwner(id) | Failure::NotAllowed(id),
-        ) => {
-            let subject =
-                |(step, &asker): (&StepRequest, _)| step.hold().map_or(asker, |it| it.0.payer);
-            steps.iter().zip(askers).map(subject).position(|it| it == id)
-        }
+        ) => steps.iter().zip(askers).position(|(step, &asker)| step.subject(asker) == id),
         Either::Right(Failure::NoCredit(id) | Failure::FundedLine(id)) => {
             let borrows = |step: &StepRequest| {
                 matches!(
@@ -237,7 +245,22 @@ fn step_behind(
     }
 }
 
+/// The positions of the steps that update the account `id`.
+fn updates(
+    steps: &[StepRequest],
+    askers: &[AccountId],
+    id: AccountId,
+) -> impl Iterator<Item = usize> {
+    (0..steps.len())
+        .filter(move |&at| matches!(steps[at], StepRequest::Update(_)) && askers[at] == id)
+}
+
 impl StepRequest {
+    /// The account that it acts on, given the number of its [asker](Self::asker).
+    fn subject(&self, asker: AccountId) -> AccountId {
+        self.hold().map_or(asker, |it| it.0.payer)
+    }
+
     /// What its token must allow.
     fn actions(&self) -> impl Iterator<Item = Action> {
         let actions = match self {

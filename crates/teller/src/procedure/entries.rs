@@ -8,11 +8,12 @@ use kedge_ledger::{
     AccountId, Amount, HoldFault, KeyedRequest, Leg, MAX_STEPS, MAX_VISITS, Measure, Reference,
     Step, StepSet, Timestamp,
 };
-use kedge_service::HoldState;
+use kedge_service::{HoldState, Holder, Refusal};
 
 use super::{
     Keyed,
     desk::{Desk, Halt},
+    holds::first_change_of,
     payee_keys::PayeesCall,
 };
 use crate::{
@@ -299,7 +300,15 @@ async fn run(
             return Ok(Answer::Transfer(outcome));
         }
         true => secure_payees(&desk, &given).await.map(|()| Vec::new()),
-        false => read_holds(&desk, &given).await,
+        false => match look_ahead(&desk, &given).await {
+            Ok(Holds { captures, ended }) if ended.is_empty() => Ok(captures),
+            // An earlier attempt may have ended them, and a resend needs no history.
+            Ok(_) if let Some(outcome) = desk.replay(request.id, request.digest).await? => {
+                return Ok(Answer::Transfer(outcome));
+            }
+            Ok(Holds { captures, ended }) => check_payers(&desk, ended).await.map(|()| captures),
+            Err(why) => Err(why),
+        },
     };
     let (desk, made) = match looked {
         Ok(captures) => (desk.capturing_for(captures), Ok(request)),
@@ -313,6 +322,15 @@ async fn run(
         }
         outcome => outcome.map(Answer::Transfer),
     }
+}
+
+/// What the holds that an entry names have shown.
+#[derive(Default)]
+struct Holds {
+    /// Whom each capture pays.
+    captures: Vec<Payee>,
+    /// Those that have ended, each with its step.
+    ended: Vec<(u8, HoldId)>,
 }
 
 /// Waits until each payee exists for good. Were one payer's leg to come back, the others would have paid alone.
@@ -329,23 +347,45 @@ async fn secure_payees(desk: &Desk, given: &[Instruction]) -> Result<(), Failure
     desk.await_final_openings(Vec::from_iter(payees.iter().map(|it| it.1))).await
 }
 
+/// Checks what the ledger does not.
+async fn look_ahead(desk: &Desk, given: &[Instruction]) -> Result<Holds, Failure> {
+    check_updates(desk, given).await?;
+    read_holds(desk, given).await
+}
+
+/// The ledger lets an officer freeze anybody's account, and an owner give away a dismissed custodian's lane.
+async fn check_updates(desk: &Desk, given: &[Instruction]) -> Result<(), Failure> {
+    let updated =
+        |it: &Instruction| if let Instruction::Update(id, _) = *it { Some(id) } else { None };
+    let updated = Vec::from_iter(given.iter().filter_map(updated));
+    if updated.is_empty() {
+        return Ok(());
+    }
+    let found = desk.many_accounts(updated.iter().map(|&it| it.into()).collect()).await?;
+    for (id, holder) in updated.into_iter().zip(found) {
+        let Some(holder) = holder else { continue };
+        // Whoever signs for the first step's account signs them all.
+        if desk.is_lane(id) || !desk.signs_for(&Holder { id: given[0].subject(), ..holder }).await {
+            return Err(Failure::NotAllowed(id));
+        }
+    }
+    Ok(())
+}
+
 /// Checks who a hold's payee is, if that asks, and gives whom each capture pays. Neither a hold's payee nor
 /// its currency ever changes. A hold that is not live is left to the ledger, which then does nothing.
-async fn read_holds(desk: &Desk, given: &[Instruction]) -> Result<Vec<Payee>, Failure> {
+async fn read_holds(desk: &Desk, given: &[Instruction]) -> Result<Holds, Failure> {
     let mut wanted = Vec::new();
     for (position, step) in (0..).zip(given) {
         let Some((id, by)) = step.hold() else { continue };
         if id.payer.bucket() != id.hold.payer.bucket() {
             return Err(Failure::Hold(position, HoldFault::Unknown));
         }
-        let by = by.filter(|_| !desk.has_proven_payee);
-        if by.is_some() || matches!(step, Instruction::Capture { .. }) {
-            wanted.push((position, id, by));
-        }
+        wanted.push((position, id, by.filter(|_| !desk.has_proven_payee)));
     }
-    let mut captures = Vec::new();
+    let Holds { mut captures, mut ended } = Holds::default();
     if wanted.is_empty() {
-        return Ok(captures);
+        return Ok(Holds { captures, ended });
     }
     let states = desk.holds(wanted.iter().map(|(_, id, _)| id.hold).collect()).await?;
     for ((step, id, by), state) in wanted.into_iter().zip(states) {
@@ -356,6 +396,7 @@ async fn read_holds(desk: &Desk, given: &[Instruction]) -> Result<Vec<Payee>, Fa
         if by.is_some() && by != live.map(|it| it.payee) {
             return Err(Failure::Hold(step, HoldFault::Unknown));
         }
+        ended.extend((state == HoldState::Ended).then_some((step, id)));
         if let (Some(hold), Instruction::Capture { to, .. }) = (live, &given[usize::from(step)]) {
             captures.push(Payee {
                 step,
@@ -364,5 +405,18 @@ async fn read_holds(desk: &Desk, given: &[Instruction]) -> Result<Vec<Payee>, Fa
             });
         }
     }
-    Ok(captures)
+    Ok(Holds { captures, ended })
+}
+
+/// The ledger declines a change of any hold that has `ended`, since it no longer knows whose that was.
+async fn check_payers(desk: &Desk, ended: Vec<(u8, HoldId)>) -> Result<(), Failure> {
+    for (step, id) in ended {
+        match first_change_of(desk, id).await {
+            Ok(_)
+            | Err(Failure::NotFound | Failure::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {}
+            Err(Failure::NoSuchHold) => return Err(Failure::Hold(step, HoldFault::Unknown)),
+            Err(why) => return Err(why),
+        }
+    }
+    Ok(())
 }

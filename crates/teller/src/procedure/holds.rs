@@ -276,7 +276,7 @@ fn drawing(
 }
 
 /// The record of a hold's first change or of its end, if the hold was that payer's.
-async fn first_change_of(desk: &Desk, id: HoldId) -> Result<Recorded, Failure> {
+pub(super) async fn first_change_of(desk: &Desk, id: HoldId) -> Result<Recorded, Failure> {
     let recorded = desk.order(id.hold).await?;
     let is_payers = matches!(recorded.record, Record::Paid(back) if back.payee == id.payer);
     is_payers.then_some(recorded).ok_or(Failure::NoSuchHold)
