@@ -31,29 +31,51 @@ struct Place {
     credentials: String,
 }
 
-/// Notes the member's present store, and opens each earlier one that can still be opened.
+impl Place {
+    fn of(config: &Config) -> Self {
+        let ObjectSettings { url, endpoint, region, credentials, .. } =
+            config.settings.host.objects.clone();
+        Self { url, endpoint, region, credentials }
+    }
+
+    fn open(&self, folder: &Path) -> Option<Arc<dyn Objects>> {
+        let Self { url, endpoint, region, credentials } = self;
+        Location { url, endpoint, region, credentials }.open(folder).ok().flatten()
+    }
+
+    /// Those of `noted` that are somewhere else.
+    fn others(&self, noted: Vec<Self>) -> Vec<Self> {
+        let is_other = |it: &Self| (&it.url, &it.endpoint) != (&self.url, &self.endpoint);
+        let mut others = Vec::from_iter(noted.into_iter().filter(is_other));
+        others.split_off(others.len().saturating_sub(MOST_PLACES))
+    }
+}
+
+/// Each of the member's earlier stores that can still be opened.
 pub(crate) fn recall(config: &Config) -> Vec<Arc<dyn Objects>> {
-    let ObjectSettings { url, endpoint, region, credentials, .. } =
-        config.settings.host.objects.clone();
-    let (present, path) =
-        (Place { url, endpoint, region, credentials }, config.folder.join(file::STORES));
-    let noted = read(&path).unwrap_or_else(|error| {
+    let former = Place::of(config).others(noted(config));
+    former.iter().filter_map(|it| it.open(&config.folder)).collect()
+}
+
+/// Notes the present store of a member that has started.
+pub(crate) fn note(config: &Config) {
+    let (present, noted) = (Place::of(config), noted(config));
+    if config.node.seat().is_none() || present.url.is_empty() || noted.last() == Some(&present) {
+        return;
+    }
+    let (mut places, path) = (present.others(noted), config.folder.join(file::STORES));
+    places.push(present);
+    if let Err(error) = write(&path, places) {
+        tracing::warn!("cannot write {}: {error}", path.display());
+    }
+}
+
+fn noted(config: &Config) -> Vec<Place> {
+    let path = config.folder.join(file::STORES);
+    read(&path).unwrap_or_else(|error| {
         tracing::warn!("cannot read {}: {error}", path.display());
         Vec::new()
-    });
-    let is_former = |it: &&Place| (&it.url, &it.endpoint) != (&present.url, &present.endpoint);
-    let mut former = Vec::from_iter(noted.iter().filter(is_former).cloned());
-    former.drain(..former.len().saturating_sub(MOST_PLACES));
-    if !present.url.is_empty() && noted.last() != Some(&present) {
-        let places = [&former[..], &[present]].concat();
-        if let Err(error) = write(&path, places) {
-            tracing::warn!("cannot write {}: {error}", path.display());
-        }
-    }
-    let open = |Place { url, endpoint, region, credentials }: &Place| {
-        Location { url, endpoint, region, credentials }.open(&config.folder).ok().flatten()
-    };
-    former.iter().filter_map(open).collect()
+    })
 }
 
 fn read(path: &Path) -> io::Result<Vec<Place>> {
