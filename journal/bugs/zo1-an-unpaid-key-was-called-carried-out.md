@@ -21,4 +21,4 @@ A backup lists legs and returns, and the answer has the field `effect`: see [dec
 
 ## Tests
 
-`an_old_key_is_known_on_every_route_and_says_whether_its_money_came_back`, `an_undone_exchange_is_not_answered_for_by_its_dealers_opt_in`, `backup/effects_tests.rs`, and `test_every_kind_of_request_is_made_again_exactly_once`
+`an_old_key_is_known_on_every_route_and_says_whether_its_money_came_back`, `an_undone_exchange_is_not_answered_for_by_its_dealers_opt_in`, and `backup/effects_tests.rs`

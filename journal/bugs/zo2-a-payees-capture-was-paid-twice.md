@@ -8,11 +8,11 @@ A capture with `by` was in the backup, and its hold had expired. Its resend was 
 
 ## Cause
 
-The old id was refused before the key was looked up. And a payee's call runs under a derived key, which the transfer did not have. Entries, refunds, changes of a limit and reads of a key had the same order of checks.
+The old id was refused before the key was looked up. And a payee's call runs under a derived key, which the transfer did not have. Entries, changes of a limit and reads of a key had the same order of checks.
 
 ## Fix
 
-Each route asks the list of old keys as soon as it knows its key's scope (`http/restored.rs`). A refund's old id does not name that scope, so a backup lists each refund under its leg too. A payment is also refused if its first payee's derived key is old.
+Each route asks the list of old keys as soon as it knows its key's scope (`http/restored.rs`). A refund's old id does not name that scope, so its key is found when it is paid as a transfer. A backup also lists each refund under its leg, but the route does not ask for that yet. A payment is also refused if its first payee's derived key is old.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A return has its payer and nonce, and no key. It can come much later than its re
 
 Silence is evidence only where the blocks were read. So a list also notes what came from an index, and which buckets left or were adopted. A key whose return could have been missed is `carried_out`, and never `paid`. So is every key of a ledger below level 6, whose lists must keep their old rows.
 
-It costs 24 bytes in a backup for each leg of a request that leaves its shard, so a plain payment between shards takes 48 in place of 24. `old-keys.bin` gains only 16 bytes for each refund, by which an old id finds its key.
+It costs 24 bytes in a backup for each leg of a request that leaves its shard, so a plain payment between shards takes 48 in place of 24. `old-keys.bin` gains only 16 bytes for each refund, by which an old id could find its key.
 
 ## An entry that a lost shard has split
 

@@ -75,7 +75,13 @@ impl Caller<'_> {
         (sell["currency"], buy["currency"]) = ("EUR".into(), "USD".into());
         post("credited", "exchanges", "exchange", json!({ "sell": sell, "buy": buy }));
         post("credited", "transfers", "deposit", terms("14", &format!("@{day}"), 70));
-        post("credited", "sweeps", "sweep", json!({ "from": format!("@{day}"), "to": "13" }));
+        let (from, key) = (format!("@{day}"), format!("{day}-sweep"));
+        let mut swept = self.post("sweeps", &key, json!({ "from": from, "to": "13" }));
+        // After a restore, the manual has a lost sweep sent with the amount that it paid.
+        if swept["effect"] == "lost" {
+            swept = self.post("transfers", &key, terms(&from, "13", 70));
+        }
+        assert_eq!(swept["status"], "credited", "{key}: {swept}");
         self.post(&format!("holds/{released}/release"), &format!("{day}-release"), json!({}));
         let mut items = [terms("@shop", "21", 3), terms("22", "@alice", 4)];
         items.iter_mut().for_each(|it| it["key"] = format!("{day}-item").into());
