@@ -159,6 +159,7 @@ def test_a_repeated_last_backup_has_no_less_than_the_first(site):
     for lost in [members(1), members(0)]:
         old.lose(*lost)
         old.attempt("backup", "last", "--older", "nightly/one", seconds=5)
+    old.kill_all()
     new, _ = restore(old, "last.partial", "new", "--partial", "--backup-only")
     assert new.boot().node().balance(payee) == 700
 
