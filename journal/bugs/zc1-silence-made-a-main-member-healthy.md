@@ -14,10 +14,16 @@ The comparison counted a colleague as gone after six unanswered requests, which 
 
 A main member is healthy only once three colleagues have shown all that they keep. No timeout stands in for one, and its status names those that are missing. A request is not repeated while bytes arrive. [The decision](../decisions/805-silence.md) lists every other place that waits, of which four were mended too.
 
+## YD1, the rest of it
+
+The first fix still gave the fourth colleague up after six seconds. A tester gave two members new disks at once, and the third keeper a slow disk. Each new disk counted the other's empty spool among its three, and final payments were lost again. Now the fourth is given up only once its seat is excused.
+
+What is left is a keeper that is down and excused while two others get new disks. Those two are then called healthy, though `kedge wait` for all nodes fails. They copy from the keeper once it is back.
+
 ## Cost
 
-A main member that starts while two colleagues are down votes and serves, but is not healthy until one of them is back.
+During an outage, a main member that starts beside a silent colleague is not healthy until that is excused. A main member that starts while two colleagues are down votes and serves, but is not healthy until one of them is back.
 
 ## Tests
 
-`a_main_member_on_a_slow_link_is_not_healthy_before_it_has_the_deposits`, `a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits`, `a_main_member_that_starts_is_not_healthy_while_two_colleagues_are_silent_and_says_which`, `main_members_that_are_slow_to_answer_leave_no_final_block_with_one_copy`, `a_rebuild_that_lacks_a_block_names_the_silent_main_member_that_may_keep_it`, `nodes_that_do_not_answer_do_not_show_that_there_is_no_store`
+`two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_slow`, `a_main_member_that_is_down_keeps_no_colleague_from_health_during_an_outage`, `a_main_member_on_a_slow_link_is_not_healthy_before_it_has_the_deposits`, `a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits`, `a_main_member_that_starts_is_not_healthy_while_two_colleagues_are_silent_and_says_which`, `main_members_that_are_slow_to_answer_leave_no_final_block_with_one_copy`, `a_rebuild_that_lacks_a_block_names_the_silent_main_member_that_may_keep_it`, `nodes_that_do_not_answer_do_not_show_that_there_is_no_store`

@@ -17,7 +17,7 @@ This list comes from reading each timeout of the protocol crates, and each disca
 
 | Who waits for whom | What silence meant | Now |
 |---|---|---|
-| A main member, for colleagues' deposits (`stored/comparison.rs`) | They have no more, so it is healthy. | **Mended.** Three of four must show all. The fourth is waited for while it answers. |
+| A main member, for colleagues' deposits (`stored/comparison.rs`) | They have no more, so it is healthy. | **Mended.** Three of four must show all. So must the fourth, if there may be deposits, unless its seat is excused. |
 | The same, while the store works | Two empty colleagues were enough. | **Mended.** The two silent ones and the lost disk may be the three. |
 | A depositor, for main members (`stored/depositor.rs`) | After 3 s, one copy was enough. | **Mended.** It takes three answers, so only refusals lower the count. |
 | A rebuild or a backup, for main members' spools (`await_deposits`) | That member keeps nothing, so only a restore is left. | **Mended.** It names the member, and says to bring it back first. |

@@ -77,6 +77,7 @@ impl Replica {
             top: self.archivist.top(),
             is_leading: self.is_storing(),
             is_short_of_disk: self.committee.is_short_of_disk(),
+            seating: self.committee.seating(),
             spare_bytes: self.free_bytes.map(|it| it.saturating_sub(self.room.reserve_bytes)),
             checkpoint: self.checkpointing.newest(),
             expired: self.archivist.expired(),

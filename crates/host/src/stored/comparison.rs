@@ -5,12 +5,13 @@
 //! reach the main members one at a time then lose nothing.
 //!
 //! Two colleagues have whatever this member has lost, so any three of the four show it. No timeout stands
-//! in for one of those three.
+//! in for one of those three. If a second disk is new too, only the fourth may have it, so that one is
+//! given up only once its seat is excused.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use kedge_committee::Moment;
+use kedge_committee::{Moment, Seating};
 use kedge_ledger::{Hash, MAJORITY, NodeId, SEATS, Seat, Tag};
 use kedge_service::Heard;
 use kedge_store::{Spool, SpoolPlace};
@@ -23,7 +24,7 @@ use crate::{Lane, effect::Outlet};
 const PATIENCE: Duration = Duration::from_secs(2);
 /// What is arriving may be something else, so it puts a repeat off for no longer than this.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(32);
-/// The fourth colleague is waited for too, until so many requests in a row have brought nothing.
+/// A colleague whose seat is excused is given up once so many requests in a row have brought nothing.
 const MOST_ASKS: u32 = 6;
 /// The first request may be lost on a link that is not up yet, so it is repeated sooner at first.
 const FIRST_REPEAT: Duration = Duration::from_millis(125);
@@ -51,6 +52,7 @@ struct Source {
     asked_at: Moment,
     ask_at: Moment,
     unanswered: u32,
+    is_excused: bool,
     /// Its last answer, until the disk has all of that.
     answer: Option<Answer>,
 }
@@ -97,9 +99,16 @@ impl Comparison {
         self.forget_inventory();
     }
 
-    /// Whether a colleague that still answers has more to give.
-    pub(super) fn is_under_way(&self) -> bool {
-        self.sources.iter().any(|it| it.next.is_some() && it.unanswered <= MOST_ASKS)
+    pub(super) fn set_seating(&mut self, seating: Seating) {
+        for (seat, source) in Seat::ALL.into_iter().zip(&mut self.sources) {
+            source.is_excused = seating.excuses(seat);
+        }
+    }
+
+    /// Whether a colleague that has not been given up may have more to give.
+    fn is_under_way(&self) -> bool {
+        let is_given_up = |it: &Source| it.is_excused && it.unanswered > MOST_ASKS;
+        self.sources.iter().any(|it| it.next.is_some() && !is_given_up(it))
     }
 
     /// Whether the comparison that is under way has met a deposit.
@@ -108,9 +117,11 @@ impl Comparison {
     }
 
     /// There is an answer once three colleagues have shown all that they have, and the disk has that.
-    pub(super) fn shown(&self) -> Heard<Vec<()>> {
+    /// If it `wants_all`, the fourth must have too, unless that has been given up.
+    pub(super) fn shown(&self, wants_all: bool) -> Heard<Vec<()>> {
+        let needed = if wants_all && self.is_under_way() { SEATS - 1 } else { MAJORITY };
         let of = |seat: Seat| self.sources[seat.index()].next.is_none().then_some(());
-        Heard::from_at_least(MAJORITY, self.seat.others().map(|it| (NodeId::Main(it), of(it))))
+        Heard::from_at_least(needed, self.seat.others().map(|it| (NodeId::Main(it), of(it))))
     }
 
     /// What would take the spool beyond its `spare_bytes` waits until there is room.

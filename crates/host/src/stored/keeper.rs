@@ -17,7 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kedge_committee::Moment;
+use kedge_committee::{Moment, Seating};
 use kedge_ledger::{Hash, Level, PublicKey, Roster, SEATS, Seat, SecretKey, StoreId};
 use kedge_shard::Parent;
 use kedge_store::{Checkpoints, Disk, Heights, objects::Result};
@@ -63,6 +63,7 @@ pub(crate) struct Sight {
     pub(crate) top: u64,
     pub(crate) is_leading: bool,
     pub(crate) is_short_of_disk: bool,
+    pub(crate) seating: Seating,
     /// The disk's free space beyond its reserve, once that has been measured.
     pub(crate) spare_bytes: Option<u64>,
     pub(crate) checkpoint: Parent,
@@ -273,7 +274,7 @@ impl Keeper {
         if self.own_word.is_some() && self.offloading.is_due(now) {
             self.start_offload(outlet, sight);
         }
-        self.advance_depot(outlet, sight.spare_bytes);
+        self.advance_depot(outlet, sight);
     }
 
     pub(crate) fn local_blocks(&self) -> u64 {

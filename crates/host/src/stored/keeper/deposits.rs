@@ -6,7 +6,7 @@ use kedge_service::{Heard, Readiness, Status};
 use kedge_shard::Chain;
 use kedge_wire::Deposit;
 
-use super::{Keeper, report::ADVICE};
+use super::{Keeper, Sight, report::ADVICE};
 use crate::{effect::Outlet, stored::courier::Assurance};
 
 impl Keeper {
@@ -43,9 +43,10 @@ impl Keeper {
         self.gate.advance(outlet, chain, is_leading.then_some(self.last_body));
     }
 
-    pub(super) fn advance_depot(&mut self, outlet: &mut Outlet, spare_bytes: Option<u64>) {
+    pub(super) fn advance_depot(&mut self, outlet: &mut Outlet, sight: &Sight) {
         let Some(mut depot) = self.depot.take() else { return };
-        depot.advance(outlet, spare_bytes, self.store_id);
+        depot.comparison.set_seating(sight.seating);
+        depot.advance(outlet, sight.spare_bytes, self.store_id);
         if let Some(id) = self.store_id.filter(|_| self.unmarked_since.is_some()) {
             depot.marker.advance(outlet, id);
         }
@@ -60,24 +61,20 @@ impl Keeper {
         self.depot = Some(depot);
     }
 
-    /// Health always waits for three colleagues' deposits. A block can have fewer than three copies, so it
-    /// waits a while for the fourth too, if there is any sign of deposits.
+    /// Health always waits for three colleagues' deposits. It waits for the fourth's too, if the store is
+    /// away or there is any sign of deposits.
     pub(super) fn report_depot(&self, status: &mut Status) {
         let Some(depot) = &self.depot else { return };
         depot.gauge(&mut status.gauges);
         let is_damaged = depot.scrub.has_found_damage();
         let is_store_away = !self.words.are_shared() || self.is_store_failing();
         let matters = is_store_away || is_damaged || depot.comparison.has_found_any();
-        let keepers = match depot.comparison.shown() {
-            Heard::Silence(silent) => Some(silent.to_string()),
-            Heard::Answer(_) => {
-                (matters && depot.comparison.is_under_way()).then(|| "its colleagues".into())
+        match depot.comparison.shown(matters) {
+            Heard::Silence(silent) if status.readiness == Readiness::Healthy => {
+                status.readiness = Readiness::FillingHistory;
+                status.waiting_for = Some(format!("the deposits of {silent}"));
             }
-        };
-        if let Some(keepers) = keepers.filter(|_| status.readiness == Readiness::Healthy) {
-            status.readiness = Readiness::FillingHistory;
-            status.waiting_for =
-                Some(format!("the blocks that {keepers} keep for the object store"));
+            Heard::Silence(_) | Heard::Answer(_) => {}
         }
         if is_damaged {
             status.alarms.push(format!(

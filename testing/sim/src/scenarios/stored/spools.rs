@@ -42,10 +42,7 @@ fn assert_is_healthy_only_with_the_deposits(hinder: impl Fn(&mut Run, [NodeId; 5
     let members @ [node, colleagues @ ..] = Committee::Main.members();
     run.deposit_some()?;
     run.world.stop(node, Stop::Crash)?;
-    let disk = &run.world.machine(node).disk;
-    for name in disk.list().unwrap().into_iter().filter(|it| it.starts_with("spool-")) {
-        disk.remove(&name).unwrap();
-    }
+    run.lose_deposits(node);
     let least = colleagues.map(|it| run.deposited_bytes(it)).into_iter().min().unwrap();
     hinder(&mut run, members);
     run.world.start(node)?;
@@ -55,6 +52,13 @@ fn assert_is_healthy_only_with_the_deposits(hinder: impl Fn(&mut Run, [NodeId; 5
 }
 
 impl Run {
+    fn lose_deposits(&mut self, node: NodeId) {
+        let disk = &self.world.machine(node).disk;
+        for name in disk.list().unwrap().into_iter().filter(|it| it.starts_with("spool-")) {
+            disk.remove(&name).unwrap();
+        }
+    }
+
     /// What these read for their colleagues takes so long from now.
     fn stall_serving(&mut self, nodes: &[NodeId], length: Duration) {
         let until = self.world.now + length;
@@ -81,6 +85,37 @@ fn a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits() -
     })
 }
 
+/// Two of the three that it has heard never had some blocks, and the third has lost them too.
+#[test]
+fn two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_slow() -> Check {
+    let mut run = settled(keeping_all())?;
+    let [first, second, keeper, ..] = Committee::Main.members();
+    run.deposit_some()?;
+    run.stall_serving(&[keeper], seconds(40));
+    for node in [first, second] {
+        run.world.stop(node, Stop::Crash)?;
+        run.lose_deposits(node);
+        run.world.start(node)?;
+    }
+    run.run_for(seconds(30))?;
+    for node in [first, second] {
+        let waiting_for = run.world.status(node).unwrap().waiting_for;
+        assert_eq!(waiting_for.as_deref(), Some("the deposits of main-2"));
+    }
+    run.calm()?;
+    run.assert_outlasts_its_shard()
+}
+
+#[test]
+fn a_main_member_that_is_down_keeps_no_colleague_from_health_during_an_outage() -> Check {
+    let mut run = settled(keeping_all())?;
+    let [node, .., dead] = Committee::Main.members();
+    run.deposit_some()?;
+    run.cut_power(&[dead, node])?;
+    run.world.start(node)?;
+    run.wait_for(|run| (!run.world.is_healthy(node)).then(|| "it is not healthy".to_owned()))
+}
+
 /// Those two and its own disk may have been the three that had a block.
 #[test]
 fn a_main_member_that_starts_is_not_healthy_while_two_colleagues_are_silent_and_says_which() -> Check
@@ -92,7 +127,7 @@ fn a_main_member_that_starts_is_not_healthy_while_two_colleagues_are_silent_and_
     run.world.start(node)?;
     run.run_for(seconds(30))?;
     let waiting_for = run.world.status(node).unwrap().waiting_for.unwrap_or_default();
-    assert_eq!(waiting_for, "the blocks that main-3, main-4 keep for the object store");
+    assert_eq!(waiting_for, "the deposits of main-3, main-4");
     run.finish()
 }
 
