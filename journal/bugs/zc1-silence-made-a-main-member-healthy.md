@@ -18,7 +18,9 @@ A main member is healthy only once three colleagues have shown all that they kee
 
 The first fix still gave the fourth colleague up after six seconds. A tester gave two members new disks at once, and the third keeper a slow disk. Each new disk counted the other's empty spool among its three, and final payments were lost again. Now the fourth is given up only once its seat is excused.
 
-What is left is a keeper that is down and excused while two others get new disks. Those two are then called healthy, though `kedge wait` for all nodes fails. They copy from the keeper once it is back.
+A new disk also says that it is unfilled, by a last answer that points back to the place that was asked for. A member that hears that needs all four colleagues. This takes no new format. An earlier build asks again at once, until that disk is filled.
+
+What is left is a second disk that is old, or is new and has restarted before it was filled, while the third keeper is down and excused. Nothing shows such a disk. `kedge wait` for all nodes fails then, and the others copy from the keeper once it is back.
 
 ## Cost
 
@@ -26,4 +28,4 @@ During an outage, a main member that starts beside a silent colleague is not hea
 
 ## Tests
 
-`two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_slow`, `a_main_member_that_is_down_keeps_no_colleague_from_health_during_an_outage`, `a_main_member_on_a_slow_link_is_not_healthy_before_it_has_the_deposits`, `a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits`, `a_main_member_that_starts_is_not_healthy_while_two_colleagues_are_silent_and_says_which`, `main_members_that_are_slow_to_answer_leave_no_final_block_with_one_copy`, `a_rebuild_that_lacks_a_block_names_the_silent_main_member_that_may_keep_it`, `nodes_that_do_not_answer_do_not_show_that_there_is_no_store`
+`two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_down_and_excused`, `two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_slow`, `a_main_member_that_is_down_keeps_no_colleague_from_health_during_an_outage`, `a_main_member_on_a_slow_link_is_not_healthy_before_it_has_the_deposits`, `a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits`, `a_main_member_that_starts_is_not_healthy_while_two_colleagues_are_silent_and_says_which`, `main_members_that_are_slow_to_answer_leave_no_final_block_with_one_copy`, `a_rebuild_that_lacks_a_block_names_the_silent_main_member_that_may_keep_it`, `nodes_that_do_not_answer_do_not_show_that_there_is_no_store`

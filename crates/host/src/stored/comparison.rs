@@ -6,7 +6,8 @@
 //!
 //! Two colleagues have whatever this member has lost, so any three of the four show it. No timeout stands
 //! in for one of those three. If a second disk is new too, only the fourth may have it, so that one is
-//! given up only once its seat is excused.
+//! given up only once its seat is excused. A new disk is not among the three until it has been filled.
+//! Till then its answers have no end: the last one points back to the place that was asked for.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -42,6 +43,8 @@ pub(super) struct Comparison {
     /// Whether the comparison has begun again since that job did.
     is_job_stale: bool,
     has_found_any: bool,
+    /// Whether its disk is new, and may still lack deposits that the old one had.
+    is_unfilled: bool,
     is_serving: [bool; SEATS],
 }
 
@@ -53,6 +56,8 @@ struct Source {
     ask_at: Moment,
     unanswered: u32,
     is_excused: bool,
+    /// Whether it has shown all that it has so far, and has said that its disk is unfilled.
+    is_unfilled: bool,
     /// Its last answer, until the disk has all of that.
     answer: Option<Answer>,
 }
@@ -80,7 +85,7 @@ pub(crate) enum Copying {
 }
 
 impl Comparison {
-    pub(super) fn new(spool: Arc<Spool>, seat: Seat) -> Self {
+    pub(super) fn new(spool: Arc<Spool>, seat: Seat, is_disk_new: bool) -> Self {
         Self {
             spool,
             seat,
@@ -88,6 +93,7 @@ impl Comparison {
             inventory: Some(Inventory::default()),
             is_job_stale: false,
             has_found_any: false,
+            is_unfilled: is_disk_new,
             is_serving: [false; SEATS],
         }
     }
@@ -117,11 +123,20 @@ impl Comparison {
     }
 
     /// There is an answer once three colleagues have shown all that they have, and the disk has that.
-    /// If it `wants_all`, the fourth must have too, unless that has been given up.
+    /// If it `wants_all`, the fourth must have too, unless that has been given up and no disk is unfilled.
     pub(super) fn shown(&self, wants_all: bool) -> Heard<Vec<()>> {
+        // A colleague that is unfilled keeps the comparison under way.
         let needed = if wants_all && self.is_under_way() { SEATS - 1 } else { MAJORITY };
-        let of = |seat: Seat| self.sources[seat.index()].next.is_none().then_some(());
+        let of = |seat: Seat| {
+            let source = &self.sources[seat.index()];
+            (source.next.is_none() || source.is_unfilled).then_some(())
+        };
         Heard::from_at_least(needed, self.seat.others().map(|it| (NodeId::Main(it), of(it))))
+    }
+
+    /// Lets colleagues count on this member, if enough has been [shown](Self::shown) to it.
+    pub(super) fn review_filling(&mut self, wants_all: bool) {
+        self.is_unfilled = self.is_unfilled && matches!(self.shown(wants_all), Heard::Silence(_));
     }
 
     /// What would take the spool beyond its `spare_bytes` waits until there is room.
@@ -157,10 +172,12 @@ impl Comparison {
         if std::mem::replace(&mut self.is_serving[seat.index()], true) {
             return;
         }
-        let spool = self.spool.clone();
+        let (spool, is_unfilled) = (self.spool.clone(), self.is_unfilled);
         outlet.run(Lane::Serve, move |_| {
             let answer = spool.read_from(from, MAX_ITEMS, ANSWER_BYTES).ok().map(|found| {
                 let next = found.as_ref().filter(|it| !it.is_last).map(|it| it.next);
+                let end = found.as_ref().map_or(from, |it| it.next);
+                let next = next.or(is_unfilled.then_some(end));
                 let objects = found.into_iter().flat_map(|it| it.objects);
                 let objects = objects.map(|(name, bytes)| (name, bytes.into())).collect();
                 Deposit::Copies { from, next, objects }
@@ -189,8 +206,10 @@ impl Comparison {
         if source.next != Some(from) || source.answer.is_some() {
             return;
         }
-        if objects.is_empty() {
-            *source = Source { next, ..Source::default() };
+        if objects.is_empty() && next == Some(from) {
+            (source.is_unfilled, source.unanswered) = (true, 0);
+        } else if objects.is_empty() {
+            source.go_on(next);
         } else {
             source.answer = Some(Answer { objects, next, copy_at: Moment::default() });
             (source.unanswered, self.has_found_any) = (0, true);
@@ -219,9 +238,7 @@ impl Comparison {
         self.inventory = Some(inventory);
         let source = &mut self.sources[seat.index()];
         match (progress, &mut source.answer) {
-            (Copying::Done, Some(answer)) => {
-                *source = Source { next: answer.next, ..Source::default() };
-            }
+            (Copying::Done, &mut Some(Answer { next, .. })) => source.go_on(next),
             (Copying::Stalled, Some(answer)) => answer.copy_at = outlet.now.moment + PATIENCE,
             (Copying::Reading, _) | (_, None) => {}
         }
@@ -229,6 +246,17 @@ impl Comparison {
 
     fn forget_inventory(&mut self) {
         self.inventory.iter_mut().for_each(|it| *it = Inventory::default());
+    }
+}
+
+impl Source {
+    fn go_on(&mut self, next: Option<SpoolPlace>) {
+        *self = Self {
+            next,
+            is_excused: self.is_excused,
+            is_unfilled: self.is_unfilled,
+            ..Self::default()
+        };
     }
 }
 

@@ -87,12 +87,12 @@ struct Account {
 impl Depot {
     pub(super) fn open(
         (shelf, disk): (Shelf, Arc<dyn Disk>),
-        seat: Seat,
+        (seat, is_disk_new): (Seat, bool),
         scrub_pass: Duration,
     ) -> kedge_store::Result<Self> {
         let spool = Arc::new(Spool::open(disk.clone())?);
         Ok(Self {
-            comparison: Comparison::new(spool.clone(), seat),
+            comparison: Comparison::new(spool.clone(), seat, is_disk_new),
             scrub: SpoolScrub::new(spool.clone(), scrub_pass),
             courier: Courier::new(spool.clone()),
             marker: Marker::open(shelf.clone(), disk, seat)?,

@@ -152,13 +152,14 @@ impl Keeper {
     pub(crate) fn open(
         (kind, history): (&Kind, Arc<History>),
         (disk, checkpoints): (Arc<dyn Disk>, Arc<Checkpoints>),
-        (seat, key): (Seat, SecretKey),
+        (seat, key, is_disk_new): (Seat, SecretKey, bool),
         roster: &Roster,
         settings: &Settings,
     ) -> kedge_store::Result<Self> {
         let unset = || Shelf::new(kind.clone(), Arc::new(Unset));
         let shelf = history.shelf().cloned().unwrap_or_else(unset);
-        let open_depot = || Depot::open((shelf.clone(), disk), seat, settings.disk.scrub_pass());
+        let open_depot =
+            || Depot::open((shelf.clone(), disk), (seat, is_disk_new), settings.disk.scrub_pass());
         let mut keeper = Self {
             keys: Default::default(),
             main_keys: Default::default(),

@@ -7,7 +7,10 @@ use kedge_shard::Chain;
 use kedge_wire::Deposit;
 
 use super::{Keeper, Sight, report::ADVICE};
-use crate::{effect::Outlet, stored::courier::Assurance};
+use crate::{
+    effect::Outlet,
+    stored::{courier::Assurance, depot::Depot},
+};
 
 impl Keeper {
     pub(crate) fn handle_deposit(&mut self, outlet: &mut Outlet, from: NodeId, deposit: Deposit) {
@@ -46,6 +49,8 @@ impl Keeper {
     pub(super) fn advance_depot(&mut self, outlet: &mut Outlet, sight: &Sight) {
         let Some(mut depot) = self.depot.take() else { return };
         depot.comparison.set_seating(sight.seating);
+        let wants_all = self.may_need_deposits(&depot);
+        depot.comparison.review_filling(wants_all);
         depot.advance(outlet, sight.spare_bytes, self.store_id);
         if let Some(id) = self.store_id.filter(|_| self.unmarked_since.is_some()) {
             depot.marker.advance(outlet, id);
@@ -61,15 +66,18 @@ impl Keeper {
         self.depot = Some(depot);
     }
 
+    fn may_need_deposits(&self, depot: &Depot) -> bool {
+        let is_store_away = !self.words.are_shared() || self.is_store_failing();
+        is_store_away || depot.scrub.has_found_damage() || depot.comparison.has_found_any()
+    }
+
     /// Health always waits for three colleagues' deposits. It waits for the fourth's too, if the store is
     /// away or there is any sign of deposits.
     pub(super) fn report_depot(&self, status: &mut Status) {
         let Some(depot) = &self.depot else { return };
         depot.gauge(&mut status.gauges);
         let is_damaged = depot.scrub.has_found_damage();
-        let is_store_away = !self.words.are_shared() || self.is_store_failing();
-        let matters = is_store_away || is_damaged || depot.comparison.has_found_any();
-        match depot.comparison.shown(matters) {
+        match depot.comparison.shown(self.may_need_deposits(depot)) {
             Heard::Silence(silent) if status.readiness == Readiness::Healthy => {
                 status.readiness = Readiness::FillingHistory;
                 status.waiting_for = Some(format!("the deposits of {silent}"));

@@ -107,6 +107,24 @@ fn two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_slow() -> Ch
 }
 
 #[test]
+fn two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_down_and_excused() -> Check {
+    let mut run = settled(keeping_all())?;
+    let [first, second, keeper, ..] = Committee::Main.members();
+    run.deposit_some()?;
+    run.cut_power(&[keeper])?;
+    run.run_for(seconds(70))?;
+    [first, second].into_iter().try_for_each(|node| run.restart_empty(node))?;
+    run.run_for(seconds(40))?;
+    for node in [first, second] {
+        let waiting_for = run.world.status(node).unwrap().waiting_for;
+        assert_eq!(waiting_for.as_deref(), Some("the deposits of main-2"));
+    }
+    run.world.start(keeper)?;
+    run.calm()?;
+    run.assert_outlasts_its_shard()
+}
+
+#[test]
 fn a_main_member_that_is_down_keeps_no_colleague_from_health_during_an_outage() -> Check {
     let mut run = settled(keeping_all())?;
     let [node, .., dead] = Committee::Main.members();
