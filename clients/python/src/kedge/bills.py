@@ -38,7 +38,7 @@ class _Search:
     is_hold: Callable[[int], bool]
     change_at: Callable[[Transfer], HoldChange]
     #: By nonce, the debits that are for the bill, and have not come back.
-    debits: dict[int, tuple[str, Transfer]] = field(default_factory=dict)
+    debits: dict[int, Transfer] = field(default_factory=dict)
     #: The accounts that keep open holds for the bill.
     held_in: set[int] = field(default_factory=set)
     #: The nonces of the legs that were paid from such holds.
@@ -58,16 +58,13 @@ class _Search:
             if record.kind == "paid" and self.is_hold(transfer.payee):
                 self.held_in.add(transfer.payee)
             else:
-                self.debits[transfer.nonce] = (record.kind, transfer)
+                self.debits[transfer.nonce] = transfer
 
     def _is_for_bill(self, transfer: Transfer) -> bool:
         return transfer.reference == self.bill.reference or transfer.nonce in self.captures
 
     def payments(self) -> list[Transfer]:
-        paid = [transfer for kind, transfer in self.debits.values() if kind != "debited"]
-        if not paid and self.debits:
-            leg = f"{self.bill.payer}/{min(self.debits)}"
-            raise ReadFailed("in_entry", f"{leg} is for this bill, in an entry across buckets")
+        paid = list(self.debits.values())
         if not paid and self.held_in:
             raise ReadFailed("held", "the bill's money is held; capture or release that hold")
         return paid
