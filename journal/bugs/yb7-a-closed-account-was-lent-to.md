@@ -1,19 +1,27 @@
-# YB7. A closed account was lent to
+# OU11, YB7. A closed account borrowed
 
 ## How it showed
 
-**Found by** a tester.
+**Found by** two testers.
 
-On a ledger with debts, a closed account was given a limit and spent it. Nobody could repay that, since a closed account takes no payment.
+An account was emptied and closed by the manual's recipe, and then paid out its overdraft. On a ledger with debts, a closed account was also given a new limit. Nobody could repay either, since a closed account takes no payment.
 
 ## Cause
 
-The steps by which the ledger lends did not look at the closing, as the funded one does.
+A closing left the limit. The steps by which the ledger lends did not look at the closing, as the funded one does.
 
 ## Fix
 
-A closed account's limit cannot be raised, and a forced payment takes only its own money.
+[A closing sets the limit to zero](../decisions/826-a-closing-ends-the-overdraft.md). A closed account's limit cannot be raised, and a forced payment takes only its own money.
+
+## Cost
+
+A reopened account needs its limit again. A teller reads the account before it raises a limit.
+
+## What is left
+
+An account that was closed below level 6 keeps its limit until it is closed again. A funded limit that is raised within what is still lent, at the very moment of a closing, is refused only by the teller's look.
 
 ## Tests
 
-`a_closed_account_gets_no_higher_limit_and_is_forced_to_pay_only_its_own`
+`test_a_closed_account_is_lent_nothing_and_draws_no_overdraft`, `a_closed_account_gets_no_higher_limit_and_is_forced_to_pay_only_its_own`

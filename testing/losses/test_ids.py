@@ -137,3 +137,32 @@ def test_an_entry_that_comes_back_to_a_rebuilt_shard_keeps_its_id_for_its_payee(
     for order, line in zip(("asc", "desc"), plain, strict=True):
         page = teller.get(f"accounts/{payee}/statement?order={order}&limit=1").ok()
         assert page["lines"][0]["transfer"] == line["transfer"]
+
+
+def test_a_refund_from_an_entry_goes_by_the_ending_of_the_id_and_not_of_the_leg(site):
+    ledger = Deployed(site, shards=2).init().boot()
+    teller, (ann, shop), (sponsor, courier) = ledger.custodian(), (2000, 2002), (2001, 2003)
+    ledger.ask("open", ann, shop, sponsor, courier, "--owner", ledger.local("key", "show", "teller.key"))
+    ledger.pay(0, ann, 100)
+    ledger.pay(0, sponsor, 100)
+    teller.update(sponsor, remote_debits=True).ok()
+    ledger.await_store()
+
+    def order(fee, **more):
+        steps = [terms(ann, shop, 10), terms(sponsor, courier, fee)]
+        return teller.post("entries", {"steps": steps, **more}).ok()
+
+    stall(ledger, 0)
+    lost = order(1, wait_for="acknowledged")["id"]
+    ledger.lose(*members(0))
+    ledger.local(*ledger.rebuilding(0))
+    ledger.start_rebuilt(0)
+    made = order(9)
+    assert made["id"].startswith(f"{lost}-e")
+    for leg in made["legs"]:
+        assert teller.get(f"transfers/{leg['leg_id']}").ok() == made
+
+    assert teller.post(f"transfers/{lost}/refunds", {"leg": 1}).code == 404
+    assert teller.get(f"transfers/{made['id']}/refunds?leg=1").ok()["refundable"] == "9"
+    refund = teller.post(f"transfers/{made['id']}/refunds", {"leg": 1}).ok()
+    assert refund["refund_of"] == made["legs"][1]["leg_id"]

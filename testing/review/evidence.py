@@ -103,6 +103,8 @@ class Reader:
             record["ticket"] = self.ticket()
         if kind == "debited":
             record |= {"account": self.account(), "key": self.take(16).hex()}
+            # The shard, the block and the position of the entry's first record.
+            self.take(2 + 8 + 4)
         if kind in ("received", "resolved"):
             record["delivery"] = self.choice(["credited", "returned", "refunded", "forwarded"])
             if record["delivery"] in ("returned", "forwarded"):

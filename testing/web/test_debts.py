@@ -44,6 +44,29 @@ def test_an_account_overdraws_to_its_min_and_its_events_add_up(lending: Ledger) 
     lending.kedge("audit")
 
 
+@pytest.mark.parametrize("is_funded", [True, False])
+def test_a_closed_account_is_lent_nothing_and_draws_no_overdraft(
+    ledger: Ledger, lending: Ledger, is_funded: bool
+) -> None:
+    books = books_of(ledger if is_funded else lending)
+    lender = {"lender": books.new(500)} if is_funded else {}
+    patched, emptied, shop = books.new(10), books.new(10), books.new()
+    assert all(books.update(it, limit="90", **lender).ok for it in (patched, emptied))
+    refused = (404, "no_such_payee")
+    assert summary(books.update(patched, closed=True, limit="50")) == refused
+    closed = books.update(patched, closed=True).json()
+    assert (closed["limit"], closed["available"]) == ("0", "10")
+    assert books.entry(pay(emptied, shop, 3), {"update": emptied, "closed": True}).ok
+
+    for account, own in [(patched, 10), (emptied, 7)]:
+        assert summary(books.update(account, limit="1")) == refused
+        assert summary(books.pay(account, shop, own + 1)) == (402, "insufficient_funds")
+        assert summary(books.pay(account, shop, own)) == CREDITED
+        assert books.update(account, limit="0").ok
+    assert books.balances(*lender.values()) == [500] * is_funded
+    assert books.update(patched, closed=False, limit="5", **lender).json()["available"] == "5"
+
+
 def test_a_chargeback_passes_a_limit_and_a_freeze_but_not_its_leg(lending: Ledger) -> None:
     books = books_of(lending)
     ann, shop = books.new(100), books.new()

@@ -103,7 +103,7 @@ def test_a_payout_file_pays_the_line_whose_entry_was_declined(
         assert books.balances(ann) == [60]
 
 
-def test_an_entry_that_begins_with_a_check_has_its_keys_id_and_its_metadata(books: Shards) -> None:
+def test_an_entry_that_begins_with_a_check_has_an_id_of_its_own_and_its_metadata(books: Shards) -> None:
     ann, sponsor = books.on(0, 10), books.on(1, 50, remote_debits=True)
     steps = [{"check": ann}, pay(sponsor, ann, 25, less=[0])]
     early = books.entry(*steps, key="top-up", metadata=7, wait_for="acknowledged").json()
@@ -114,6 +114,18 @@ def test_an_entry_that_begins_with_a_check_has_its_keys_id_and_its_metadata(book
     for account in (ann, sponsor):
         [event] = eventually(lambda it=account: books.kinds(it, 2))
         assert (event["data"]["transfer"], event["data"]["metadata"]) == (made["id"], 7)
+
+    assert books.get(f"transfers/{made['id']}") == made | {"replayed": False}
+    back = books.write(f"transfers/{made['id']}/refunds", "back", amount="4").json()
+    assert back["refund_of"] == made["legs"][0]["leg_id"]
+    again = books.write(f"transfers/{made['id']}/refunds", "back", amount="4").json()
+    assert again == back | {"replayed": True}
+    key, shard, height, index = made["id"].rsplit("-", 3)
+    places = [(1000, height, index), (shard, 0, 0), (shard, 10**9, 0), (shard, height, 10**6)]
+    for place in [*places, (shard, height, int(index) + 1)]:
+        unreal = "transfers/{}-{}-{}-{}".format(key, *place)
+        assert summary(books.call("GET", f"/v1/{unreal}")) == (404, "not_found"), place
+        assert summary(books.write(f"{unreal}/refunds")) == (404, "not_found"), place
 
 
 def test_a_leg_is_shown_in_flight_only_at_the_position_that_it_will_keep(books: Shards) -> None:

@@ -13,7 +13,7 @@ ANN, SHOP, SPONSOR = 2, 3, 5
 
 
 def test_a_leg_counts_among_takings_and_pays_its_bill_unless_it_came_back(tmp_path: Path) -> None:
-    with Ledger.run(tmp_path, "--custodial", "--shards", "2") as ledger:
+    with Ledger.run(tmp_path, "--custodial", "--shards", "2"):
         teller, key = json.loads((tmp_path / "teller.json").read_text()), kedge.Key.generate()
 
         def write(method: str, path: str, name: str, **body: object) -> int:

@@ -21,32 +21,11 @@ impl Client {
     /// member's word, so it is no ground for paying again.
     #[boxed]
     pub async fn request(&self, key: ScopedKey) -> Result<Option<(ShardId, Executed)>, Error> {
-        self.find_request(key, Request::Keys).await
-    }
-
-    /// The same in all history, if the key has not been used within the window.
-    #[boxed]
-    pub async fn request_of_any_age(
-        &self,
-        key: ScopedKey,
-    ) -> Result<Option<(ShardId, Executed)>, Error> {
-        let deep = |lookup| Request::DeepKeys(DeepLookup { lookup, since: None });
-        match self.request(key).await? {
-            None => self.find_request(key, deep).await,
-            found => Ok(found),
-        }
-    }
-
-    async fn find_request(
-        &self,
-        key: ScopedKey,
-        ask: fn(KeyLookup) -> Request,
-    ) -> Result<Option<(ShardId, Executed)>, Error> {
         let (remaining, network, bucket) =
             (self.countdown(), &self.access.network, key.scope.bucket());
         let (mut shard, mut epoch) = (network.home(bucket).shard, None);
         loop {
-            let lookup = ask(KeyLookup { keys: vec![(key, epoch)], fresh: true });
+            let lookup = Request::Keys(KeyLookup { keys: vec![(key, epoch)], fresh: true });
             let accept = |reply| match reply {
                 Reply::Keys(report) => report.keys.first().copied(),
                 _ => None,

@@ -1,9 +1,9 @@
 //! Giving the later legs of a travelling entry its metadata, which stays in the entry's first block.
 
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
-use kedge_ledger::{Height, Place, ShardId};
-use kedge_service::{Cause, Recorded};
+use kedge_ledger::{Origin, Place};
+use kedge_service::{Cause, Section};
 
 use crate::{Error, Event, Source, Stream};
 
@@ -16,37 +16,37 @@ impl<S: Source> Stream<S> {
     ) -> Result<usize, Error> {
         for (count, event) in events.iter_mut().enumerate() {
             let Some(cause) = event.cause.as_mut().filter(|it| it.is_partial()) else { continue };
-            let cached = cause.first.and_then(|first| self.cache.lock().origin(first));
-            let (whole, first_block) = match cached {
-                Some((Some(whole), _, blocks)) => (whole, Some(blocks.debit)),
-                _ if count == 0 => self.whole_cause(cause).await?,
-                _ => return Ok(count),
+            let lacking = || kedge_client::Error::BadReply(format!("no origin of {}", cause.key));
+            let origin = cause.origin.ok_or_else(lacking)?;
+            let mut start = Place { height: origin.height, index: 0 };
+            let whole = loop {
+                let section = match self.ask_for(origin.shard, start) {
+                    Ok(section) => section,
+                    Err(fetch) if count == 0 => fetch.await?,
+                    Err(_) => return Ok(count),
+                };
+                match cause_at(origin, &section) {
+                    ControlFlow::Break(found) => break found,
+                    ControlFlow::Continue(next) => start = next,
+                }
             };
+            let whole = whole.filter(|it| it.key == cause.key);
+            let whole = whole.ok_or(Error::Disagreement(origin.shard))?;
             // A later shard cannot tell an entry from an exchange, whose steps are not its caller's.
-            let step = whole.step.and(cause.step);
-            (*cause, event.first_block) =
-                (Arc::new(Cause { step, ..(*whole).clone() }), first_block);
+            *cause = Arc::new(Cause { step: whole.step.and(cause.step), ..(*whole).clone() });
         }
         Ok(events.len())
     }
+}
 
-    /// Also gives the block of the leg that the entry has its id from.
-    async fn whole_cause(
-        self: &Arc<Self>,
-        part: &Cause,
-    ) -> Result<(Arc<Cause>, Option<(ShardId, Height)>), Error> {
-        let denied = || kedge_client::Error::BadReply(format!("a member denies key {}", part.key));
-        let Some(first) = part.first else {
-            let metadata = self.source().metadata(part.key).await?.ok_or_else(denied)?;
-            return Ok((Arc::new(Cause { second_key: None, metadata, ..part.clone() }), None));
-        };
-        let Recorded { shard, place, .. } = self.source().order(first).await?.ok_or_else(denied)?;
-        let mut section = self.section(shard, Place { index: 0, ..place }).await?;
-        while section.start < section.next && section.next <= place {
-            section = self.section(shard, section.next).await?;
+/// The cause of the entry that began at `origin`, or else the later section of that block to look in.
+fn cause_at(origin: Origin, section: &Section) -> ControlFlow<Option<Arc<Cause>>, Place> {
+    let Section { start, next, ref entries, .. } = *section;
+    match entries.get(entries.partition_point(|entry| entry.index < origin.index)) {
+        None if start < next && next.height == origin.height => ControlFlow::Continue(next),
+        first => {
+            let cause = first.and_then(|entry| entry.cause.clone());
+            ControlFlow::Break(cause.filter(|it| it.origin == Some(origin)))
         }
-        let entry = section.entries.iter().find(|entry| entry.index == place.index);
-        let cause = entry.and_then(|entry| entry.cause.clone()).filter(|it| it.key == part.key);
-        Ok((cause.ok_or(Error::Disagreement(shard))?, Some((shard, place.height))))
     }
 }

@@ -29,8 +29,6 @@ pub struct Event {
     pub leg: u8,
     /// The blocks that its ids go by.
     pub(crate) blocks: Blocks,
-    /// The block that gave a travelling entry its id, if that is not the block of this leg's debit.
-    pub(crate) first_block: Option<(ShardId, Height)>,
 }
 
 /// Where a transfer was debited, and where the leg that it refunds was.
@@ -137,12 +135,13 @@ impl Event {
         blocks: Blocks,
     ) -> Self {
         let Entry { time, fact, cause, leg, .. } = entry.clone();
-        Self { position, time, account, fact, is_second, cause, leg, blocks, first_block: None }
+        Self { position, time, account, fact, is_second, cause, leg, blocks }
     }
 
     /// The account of each event that a record makes, and whether that is its second.
     pub(crate) fn accounts_of(fact: &Fact) -> impl Iterator<Item = (AccountId, bool)> + use<> {
         let (first, second) = match *fact {
+            Fact::SetOut => return [None, None].into_iter().flatten(),
             Fact::Paid(it) | Fact::Lent(it) => (it.payer, Some(it.payee)),
             Fact::Sent(it) | Fact::Returned(it) | Fact::Declined(it, _) => (it.payer, None),
             Fact::Credited(it) | Fact::Released(it) => (it.payee, None),
@@ -156,7 +155,7 @@ impl Event {
             | Fact::Changed(account, _)
             | Fact::Issued(account, _) => (account, None),
         };
-        [(first, false)].into_iter().chain(second.map(|account| (account, true)))
+        [Some((first, false)), second.map(|account| (account, true))].into_iter().flatten()
     }
 
     /// The transfer whose money came from another shard, if that is what happened.
@@ -189,6 +188,7 @@ impl Event {
             Fact::Changed(_, Alteration::Dismissed) => Kind::Dismissed,
             Fact::Changed(_, Alteration::RemoteDebits(_) | Alteration::Max(_)) => Kind::Configured,
             Fact::Issued(..) => Kind::Issued,
+            Fact::SetOut => unreachable!("it makes no event"),
         }
     }
 
@@ -208,6 +208,7 @@ impl Event {
             | Fact::RequestDeclined(..)
             | Fact::KeyCancelled(_)
             | Fact::Opened(..)
+            | Fact::SetOut
             | Fact::Changed(..) => return None,
         };
         Some(if is_credit { i128::from(amount.0) } else { -i128::from(amount.0) })

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, fmt};
 
 use kedge_ledger::{
-    AccountId, Amount, Currency, Genesis, HoldChange, Issue, LedgerId, Leg, OrderId, Rebuilds,
-    Transfer,
+    AccountId, Amount, Currency, EntryId, Genesis, HoldChange, Issue, LedgerId, Leg, OrderId,
+    Origin, Rebuilds, Transfer,
 };
-use kedge_service::{Alteration, Fact, Mark};
+use kedge_service::{Alteration, Cause, Fact, Mark};
 use kedge_teller::{FullId, HoldId, Marked, TransferId, refunded_leg};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
@@ -111,15 +111,14 @@ impl Wording {
             Text(Marked(FullId::new(id, self.rebuilds.behind(block, id.payer())), self.mark))
         };
         let id = |id| Some(id_in(event.blocks.debit, id));
-        let first = cause.and_then(|cause| cause.first).map(TransferId::Nonce);
-        let whole = first.map(|it| id_in(event.first_block.unwrap_or(event.blocks.debit), it));
-        let key = || cause.and_then(|cause| id(TransferId::Key(cause.key)));
+        let whole =
+            cause.map(|it| id_in(it.origin.map_or(event.blocks.debit, Origin::block), id_of(it)));
         let refund_of = |leg| {
             let Refunded::Leg(shard, height) = event.blocks.refunded else { return None };
             Some(id_in((shard, height), TransferId::Nonce(refunded_leg(cause?.second_key?, &leg)?)))
         };
         let refund_unknown = (event.blocks.refunded == Refunded::Unknown).then_some(true);
-        let capture = || cause.and_then(|cause| cause.captured).and(first).and_then(id);
+        let capture = || cause?.captured.and(cause?.first).and_then(|it| id(it.into()));
         let of_hold = |hold, currency, amount| Data {
             transfer: capture(),
             ..self.held(hold, currency, amount)
@@ -127,7 +126,7 @@ impl Wording {
         let reason = |why: kedge_ledger::Decline| Some(why.to_string().replace(' ', "_"));
         match event.fact {
             Fact::Paid(it) | Fact::Sent(it) | Fact::Credited(it) | Fact::Returned(it) => Data {
-                transfer: whole.or_else(key).or_else(|| id(TransferId::Nonce(it.id()))),
+                transfer: whole.or_else(|| id(TransferId::Nonce(it.id()))),
                 leg: Some(event.leg),
                 leg_id: id(TransferId::Nonce(it.id())),
                 hold: cause
@@ -144,7 +143,7 @@ impl Wording {
                 ..self.payment(leg_of(it))
             },
             Fact::RequestDeclined(_, leg, why) => Data {
-                transfer: whole.or_else(key),
+                transfer: whole,
                 // An entry's steps that came to nothing are not recorded, so no leg has a position.
                 leg: Some(event.leg).filter(|_| cause.is_none_or(|it| it.step.is_none())),
                 amount: leg.map(|it| it.amount.0).filter(|&it| it > 0).map(Number),
@@ -153,8 +152,8 @@ impl Wording {
                 refund_unknown,
                 ..leg.map(|leg| self.payment(leg)).unwrap_or_default()
             },
-            Fact::Cancelled(it) => Data { transfer: id(TransferId::Nonce(it)), ..Data::default() },
-            Fact::KeyCancelled(_) => Data { transfer: key(), ..Data::default() },
+            Fact::Cancelled(it) => Data { transfer: id(it.into()), ..Data::default() },
+            Fact::KeyCancelled(_) => Data { transfer: whole, ..Data::default() },
             Fact::Held(ref held) => Data {
                 hold: Some(self.hold(held.leg.payer, held.hold)),
                 expires_at: Some(time(held.expires)),
@@ -175,6 +174,7 @@ impl Wording {
                 Data { currency: self.code(currency), owner, ..Data::default() }
             }
             Fact::Changed(_, alteration) => altered(alteration),
+            Fact::SetOut => unreachable!("it makes no event"),
             Fact::Issued(_, currency) => Data { currency: self.code(currency), ..Data::default() },
         }
     }
@@ -213,6 +213,15 @@ impl Wording {
 
     fn hold(&self, payer: AccountId, hold: OrderId) -> Text<Marked<HoldId>> {
         Text(Marked(HoldId { payer, hold }, self.mark))
+    }
+}
+
+/// The id of a whole request.
+fn id_of(&Cause { key, first, origin, .. }: &Cause) -> TransferId {
+    match (first, origin) {
+        (Some(first), _) => TransferId::Nonce(first),
+        (None, Some(origin)) => TransferId::Entry(EntryId { key, origin }),
+        (None, None) => TransferId::Key(key),
     }
 }
 

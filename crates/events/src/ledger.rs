@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_client::Client;
-use kedge_ledger::{Hash, MainHeight, OrderId, Place, Rebuilds, ScopedKey, ShardId, Timestamp};
+use kedge_ledger::{Hash, MainHeight, OrderId, Place, Rebuilds, ShardId, Timestamp};
 use kedge_service::{Probe, Recorded, Section, Trace};
 use parking_lot::Mutex;
 
@@ -60,10 +60,6 @@ impl Source for Ledger {
             Some(Trace::Record(found)) => Ok(Some(found)),
             _ => Ok(self.client.wary().order(id).await?),
         }
-    }
-
-    async fn metadata(&self, key: ScopedKey) -> Result<Option<Vec<u8>>, Error> {
-        Ok(self.client.wary().request_of_any_age(key).await?.map(|(_, it)| it.request.metadata))
     }
 
     fn past(&self) -> &impl Past {

@@ -6,7 +6,7 @@ use futures_util::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, Shared},
 };
-use kedge_ledger::{MainHeight, OrderId, Place, ScopedKey, ShardId, Timestamp, Transfer};
+use kedge_ledger::{MainHeight, OrderId, Place, ShardId, Timestamp, Transfer};
 use kedge_service::{Entry, Fact, Recorded, Refusal, Section};
 use parking_lot::Mutex;
 use tokio::{
@@ -48,11 +48,6 @@ pub trait Source: Send + Sync + 'static {
 
     /// The record that took a nonce, if one has.
     fn order(&self, id: OrderId) -> impl Future<Output = Answer<Option<Recorded>>> + Send;
-
-    /// The metadata of the request that has used a key, if one has.
-    fn metadata(&self, _: ScopedKey) -> impl Future<Output = Answer<Option<Vec<u8>>>> + Send {
-        async { Ok(None) }
-    }
 
     /// Where a leg's earlier refunds are read.
     fn past(&self) -> &impl Past;

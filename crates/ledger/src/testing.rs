@@ -60,6 +60,12 @@ pub fn key(scope: u64, text: &str) -> ScopedKey {
     ScopedKey { scope: account(scope), key: Key::of(text.as_bytes()) }
 }
 
+/// The entry with that key, which set out as the first thing that shard 0 did.
+pub fn entry_id(scope: u64, text: &str) -> crate::EntryId {
+    let origin = crate::Origin { shard: shard(0), height: crate::Height(1), index: 1 };
+    crate::EntryId { key: key(scope, text), origin }
+}
+
 /// A request that makes these payments.
 pub fn request(id: ScopedKey, legs: impl IntoIterator<Item = Leg>) -> KeyedRequest {
     KeyedRequest::new(id, Digest::of(&id.key.0), legs.into_iter().map(Step::Pay))

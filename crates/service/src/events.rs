@@ -10,12 +10,14 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     AccountId, Amount, Currency, Decline, HoldChange, Key, Leg, Loan, MAX_METADATA_BYTES,
-    MainHeight, Opening, OrderId, Place, PublicKey, ScopedKey, Timestamp, Transfer, Versions,
-    at_most, formats,
+    MainHeight, Opening, OrderId, Origin, Place, PublicKey, ScopedKey, Timestamp, Transfer,
+    Versions, at_most, formats,
 };
 
 /// A section ends once its entries take up this much memory.
 const SECTION_BYTES: usize = 8 << 20;
+/// What a cause counts as, besides its metadata. Every build must divide a block alike, so it never changes.
+const CAUSE_BYTES: usize = 128;
 /// The most sections in one reply.
 pub const MAX_SECTIONS: usize = 64;
 /// The most entries in one section.
@@ -23,7 +25,7 @@ const MAX_ENTRIES: usize = SECTION_BYTES / size_of::<Entry>() + 1;
 
 /// Consecutive sections of one shard. There is at least one.
 ///
-/// If any cause has a [step](Cause::step), the encoding is of version 2, and ends with that of each cause.
+/// If any cause has a [step](Cause::step) or an origin, the encoding is of version 2, and ends with those of each.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sections(pub Vec<Section>);
 
@@ -75,6 +77,9 @@ pub struct Cause {
     /// [level 6](kedge_ledger::Level::EXPLICIT).
     #[borsh(skip)]
     pub step: Option<u8>,
+    /// Where the request ran, if it is an entry that has left its first shard.
+    #[borsh(skip)]
+    pub origin: Option<Origin>,
 }
 
 impl Cause {
@@ -123,6 +128,8 @@ pub enum Fact {
     Adjusted(Box<(HoldChange, Option<Timestamp>)>),
     /// The ledger lent an account more, or less.
     Loan(Loan),
+    /// An entry left its first shard. That is no event, but its later legs get their cause from here.
+    SetOut,
 }
 
 /// A new hold.
@@ -156,9 +163,9 @@ pub enum Alteration {
 }
 
 impl Entry {
-    /// The memory that it takes, which is more than its encoding does.
+    /// About the memory that it takes, which is more than its encoding does.
     pub fn size_bytes(&self) -> usize {
-        let of_cause = |cause: &Arc<Cause>| size_of::<Cause>().saturating_add(cause.metadata.len());
+        let of_cause = |cause: &Arc<Cause>| CAUSE_BYTES.saturating_add(cause.metadata.len());
         let is_boxed = matches!(self.fact, Fact::Held(_) | Fact::Adjusted(_));
         let of_hold = if is_boxed { size_of::<Held>() } else { 0 };
         [size_of::<Self>(), self.cause.as_ref().map_or(0, of_cause), of_hold].into_iter().sum()
@@ -191,7 +198,7 @@ impl Sections {
     }
 
     fn has_steps(&self) -> bool {
-        self.causes().any(|it| it.step.is_some())
+        self.causes().any(|it| it.step.is_some() || it.origin.is_some())
     }
 }
 
@@ -203,7 +210,7 @@ impl BorshSerialize for Sections {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.0.serialize(writer)?;
         if self.has_steps() {
-            self.causes().try_for_each(|cause| cause.step.serialize(writer))?;
+            self.causes().try_for_each(|cause| (cause.step, cause.origin).serialize(writer))?;
         }
         Ok(())
     }
@@ -213,7 +220,8 @@ impl BorshDeserialize for Sections {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut sections = Self(Stepless::deserialize_reader(reader)?.0);
         for cause in sections.causes_mut() {
-            Arc::make_mut(cause).step = BorshDeserialize::deserialize_reader(reader)?;
+            let Cause { step, origin, .. } = Arc::make_mut(cause);
+            (*step, *origin) = BorshDeserialize::deserialize_reader(reader)?;
         }
         let is_of_version_2 = sections.has_steps();
         is_of_version_2.then_some(sections).ok_or_else(|| io::Error::other("no cause has a step"))

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Hash, Height, Leaves, Outcome, Record, ScopedKey, Stay, StayEnd, Tag, at_most, formats,
+    Hash, Height, Leaves, Outcome, Record, ScopedKey, ShardId, Stay, StayEnd, Tag, at_most, formats,
 };
 
 /// The most blocks that one [`KeyListing`] asks about.
@@ -83,10 +83,10 @@ pub enum Usage {
     Done,
     /// It went on from its first shard undecided.
     SetOut,
-    /// It had set out, and was carried out here.
-    DoneOnArrival,
-    /// It had set out, and was declined here.
-    DeclinedOnArrival,
+    /// It had set out from that block, and was carried out here.
+    DoneOnArrival(ShardId, Height),
+    /// It had set out from that block, and was declined here.
+    DeclinedOnArrival(ShardId, Height),
 }
 
 impl Usage {
@@ -105,10 +105,21 @@ impl Usage {
     #[inline]
     pub fn of_decision(record: &Record) -> Option<(ScopedKey, Self)> {
         let &Record::Stayed(Stay { id, arrival: Some(_), end, .. }) = record else { return None };
+        let (shard, height) = id.origin.block();
         match end {
             StayEnd::Onward(_) => None,
-            StayEnd::Done => Some((id, Self::DoneOnArrival)),
-            StayEnd::Declined { .. } => Some((id, Self::DeclinedOnArrival)),
+            StayEnd::Done => Some((id.key, Self::DoneOnArrival(shard, height))),
+            StayEnd::Declined { .. } => Some((id.key, Self::DeclinedOnArrival(shard, height))),
+        }
+    }
+
+    /// The block whose use of the key it decides, if it is a decision.
+    pub fn decides(self) -> Option<(ShardId, Height)> {
+        match self {
+            Self::DoneOnArrival(shard, height) | Self::DeclinedOnArrival(shard, height) => {
+                Some((shard, height))
+            }
+            Self::Spent | Self::Done | Self::SetOut => None,
         }
     }
 }

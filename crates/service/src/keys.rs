@@ -270,7 +270,7 @@ impl Executed {
         let Record::Stayed(stay @ Stay { arrival: Some(_), .. }) = last else { return None };
         let (place, before) = (Place { index, ..asked }, &records[..index as usize]);
         Some(Self {
-            request: KeyedRequest::new(stay.id, Digest::default(), []),
+            request: KeyedRequest::new(stay.id.key, Digest::default(), []),
             outcome: Outcome::Done { records: stay.records },
             place,
             records: [stay.own(before), &[last]].concat(),

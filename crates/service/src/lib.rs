@@ -53,7 +53,7 @@ pub use probes::{MAX_PROBES, Probe, Probes, Trace, Traces};
 pub use refund_claims::refund_claim;
 pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
-pub use resolution::{Resolution, entry_id};
+pub use resolution::{Resolution, first_leg};
 pub use selection::Selection;
 pub use status::{Build, Gauge, Gauges, Readiness, Status};
 pub use waits::{Histogram, Steps, WAIT_BOUNDS_MS, Waits};

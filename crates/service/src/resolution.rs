@@ -45,7 +45,7 @@ impl Recorded {
 
 /// The leg that gives a travelling entry its id, given the records of any of its stays: that of its first
 /// step, if that paid. Any other leg may be debited only after the id has been given out.
-pub fn entry_id(records: &[Record]) -> Option<OrderId> {
+pub fn first_leg(records: &[Record]) -> Option<OrderId> {
     let (Record::Stayed(stay), before) = records.split_last()? else { return None };
     Some(stay.steps(before).next()?.0.leg()?.id())
 }

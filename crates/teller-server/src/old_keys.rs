@@ -27,8 +27,7 @@ const LOST_PAYMENT: u8 = 9;
 /// Where a lost payment's entry has its nonce, in place of the end of a hash.
 const NONCE_BYTES: Range<usize> = 10..KEY_BYTES - 1;
 
-/// 15 bytes of a key's hash, and then a tag: its [`Usage`] or its [`Effect`]. In a teller's file, no key has
-/// the usage of a decision.
+/// 15 bytes of a key's hash, and then a tag: its [`Usage`] or its [`Effect`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct OldKey(pub [u8; 16]);
 
@@ -87,14 +86,18 @@ impl OldKey {
     fn of(number: u64, rest: &[u8], usage: Usage) -> Self {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&number.to_le_bytes()).update(rest);
-        let mut bytes = [usage as u8; KEY_BYTES];
+        let mut bytes = [0; KEY_BYTES];
         hasher.finalize_xof().fill(&mut bytes[..KEY_BYTES - 1]);
-        Self(bytes)
+        Self(bytes).with(usage)
     }
 
-    /// The entry for the same key with another `usage`.
+    /// The entry for the same key with another `usage`. A decision counts as the outcome that it gives.
     pub fn with(self, usage: Usage) -> Self {
-        self.tagged(usage as u8)
+        self.tagged(match usage {
+            Usage::Spent | Usage::DeclinedOnArrival(..) => 0,
+            Usage::Done | Usage::DoneOnArrival(..) => 1,
+            Usage::SetOut => 2,
+        })
     }
 
     /// The entry for the same key with another `effect`.

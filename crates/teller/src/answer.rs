@@ -3,7 +3,8 @@
 use std::{fmt, str::FromStr};
 
 use kedge_ledger::{
-    AccountId, Amount, Decline, Genesis, Height, HoldFault, Key, OrderId, ScopedKey, Seen, ShardId,
+    AccountId, Amount, Decline, EntryId, Genesis, Height, HoldFault, Key, OrderId, Origin,
+    ScopedKey, Seen, ShardId,
 };
 use kedge_service::{Executed, HoldPage, Holder, Mark, Recorded, Refusal};
 use smallvec::SmallVec;
@@ -126,9 +127,16 @@ impl Status {
 pub enum TransferId {
     /// `PAYER-NONCE`, of the first leg.
     Nonce(OrderId),
-    /// `PAYER-kHASH`, for a request that has no leg, or was declined in its first bucket. An entry that
-    /// travels also has this, unless its first step paid.
+    /// `PAYER-kHASH`, for a request that has no leg, or was declined on its first shard.
     Key(ScopedKey),
+    /// `PAYER-kHASH-SHARD-HEIGHT-INDEX`, for an entry that has left its first shard, unless its first step paid.
+    Entry(EntryId),
+}
+
+impl From<OrderId> for TransferId {
+    fn from(first_leg: OrderId) -> Self {
+        Self::Nonce(first_leg)
+    }
 }
 
 impl TransferId {
@@ -142,6 +150,7 @@ impl TransferId {
         match self {
             Self::Nonce(id) => id.payer,
             Self::Key(id) => id.scope,
+            Self::Entry(id) => id.key.scope,
         }
     }
 }
@@ -151,6 +160,9 @@ impl fmt::Display for TransferId {
         match self {
             Self::Nonce(id) => write!(formatter, "{}-{}", id.payer.get(), id.nonce.0),
             Self::Key(id) => write!(formatter, "{}-k{}", id.scope, hex::encode(id.key.0)),
+            Self::Entry(EntryId { key, origin: Origin { shard, height, index } }) => {
+                write!(formatter, "{}-{shard}-{height}-{index}", Self::Key(*key))
+            }
         }
     }
 }
@@ -162,13 +174,16 @@ impl FromStr for TransferId {
         let parse = || {
             let (payer, rest) = text.split_once('-')?;
             let payer = payer.parse().ok()?;
-            Some(match rest.strip_prefix('k') {
-                Some(digits) => {
-                    let key = Key(hex::FromHex::from_hex(digits).ok()?);
-                    Self::Key(ScopedKey { scope: payer, key })
-                }
-                None => Self::Nonce(OrderId { payer, nonce: rest.parse().ok()? }),
-            })
+            let Some(rest) = rest.strip_prefix('k') else {
+                return Some(Self::Nonce(OrderId { payer, nonce: rest.parse().ok()? }));
+            };
+            let mut parts = rest.split('-');
+            let key =
+                ScopedKey { scope: payer, key: Key(hex::FromHex::from_hex(parts.next()?).ok()?) };
+            let Some(shard) = parts.next() else { return Some(Self::Key(key)) };
+            let (shard, height) = (shard.parse().ok()?, Height(parts.next()?.parse().ok()?));
+            let origin = Origin { shard, height, index: parts.next()?.parse().ok()? };
+            Some(Self::Entry(EntryId { key, origin }))
         };
         parse().filter(|id| id.to_string() == text).ok_or("a transfer's id is of the form 17-4")
     }
@@ -316,10 +331,6 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// What a list from an index says of an opening's key.
-    #[expect(non_upper_case_globals, reason = "it is matched as a variant is")]
-    pub(crate) const DoneBeforeRestore: Self = Self::OldKey(Effect::CarriedOut);
-
     /// What the key's request did, if the failure is that no more is left of it.
     pub fn effect(self) -> Option<Effect> {
         if let Self::OldKey(effect) | Self::Forgotten(effect) = self { Some(effect) } else { None }

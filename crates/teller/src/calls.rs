@@ -89,6 +89,7 @@ pub(crate) enum End {
 }
 
 /// What came of a task. Only a procedure's tasks give more than an answer.
+#[expect(clippy::large_enum_variant, reason = "nearly each is a payment's answer")]
 pub(crate) enum Found {
     Answer(Answer),
     Hold(HoldState),

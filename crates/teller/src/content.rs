@@ -127,11 +127,6 @@ impl Content {
         detail.stays.extend(later.map(|it| (known, Recorded { anchored: None, ..it })));
     }
 
-    /// Whether it is an entry that has left its first shard.
-    pub(crate) fn has_set_out(&self) -> bool {
-        matches!(self.records(), [.., Record::Stayed(_)])
-    }
-
     /// Whether its legs pass a closing because its signer had looked at the payees, and no till paid one.
     pub(crate) fn binds(&self) -> bool {
         self.detail.as_ref().is_some_and(|detail| detail.binds)

@@ -9,7 +9,7 @@ use kedge_ledger::{
     CallKind, Debit, Height, KeyUse, KeyedRequest, Leg, OrderId, Outcome, Place, Record, ScopedKey,
     Seen, ShardId, Step, Ticket,
 };
-use kedge_service::{Arrival, BulkReply, Effects, Executed, Mark, Recorded, Reply, entry_id};
+use kedge_service::{Arrival, BulkReply, Effects, Executed, Mark, Recorded, Reply, first_leg};
 use smallvec::SmallVec;
 
 use crate::{
@@ -428,9 +428,11 @@ impl Used {
     fn set_content(&mut self, request: KeyedRequest, effects: Effects) {
         let key = request.id;
         let (content, payments) = Content::of(request, effects);
-        let first = || Some(payments.first()?.order()?.id());
-        let first = if content.has_set_out() { entry_id(content.records()) } else { first() };
-        self.id = first.map_or(TransferId::Key(key), TransferId::Nonce);
+        let (first, otherwise) = match content.records() {
+            all @ [.., Record::Stayed(stay)] => (first_leg(all), TransferId::Entry(stay.id)),
+            _ => (payments.first().and_then(Record::order).map(|it| it.id()), TransferId::Key(key)),
+        };
+        self.id = first.map_or(otherwise, TransferId::Nonce);
         self.legs = payments.iter().map(Whereabouts::after).collect();
         self.pass(content.records());
         self.content = Some(Box::new(content));

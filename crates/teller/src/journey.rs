@@ -3,7 +3,7 @@
 //! While it travels, its one receipt is followed as a leg's would be. Members show a stay only once its
 //! block is final, so no decision that is told can be taken back. Its legs are followed from there on.
 
-use kedge_ledger::{Delivery, Outcome, Record, ScopedKey, Stay, StayEnd};
+use kedge_ledger::{Delivery, EntryId, Outcome, Record, Stay, StayEnd};
 use kedge_service::{Executed, Recorded};
 use smallvec::smallvec;
 
@@ -17,7 +17,7 @@ use crate::{
 /// An entry that no stay which has been read has decided.
 #[derive(Debug)]
 pub(crate) struct Journey {
-    id: ScopedKey,
+    id: EntryId,
     /// The record that closes its next stay, while the records before that are being read.
     pub(crate) arrived: Option<Recorded>,
 }

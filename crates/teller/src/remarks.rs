@@ -4,7 +4,7 @@ use kedge_ledger::{Assumption, Key, KeyedRequest, Level, OrderId, Remarks, Spell
 use kedge_service::{KeySeries, Naming};
 
 use crate::{
-    Content, LegId, Task, Teller,
+    Content, LegId, Task, Teller, TransferId,
     calls::ItemId,
     fingerprint::Fingerprint,
     kind::{own_key, refund_key, shortened},
@@ -47,8 +47,8 @@ impl Task {
     /// `level`. Only a transfer's block says which leg has a position, and a resend may not be able to read it.
     #[must_use]
     pub fn naming_leg(mut self, id: LegId, level: Level) -> Self {
-        if let (Work::Run(Procedure { likeness: Some(likeness), .. }), Some(_)) =
-            (&mut self.0, id.position)
+        if let (Work::Run(Procedure { likeness: Some(likeness), .. }), None) =
+            (&mut self.0, id.own())
         {
             let mut note = [0; 16];
             let (series, ending) = note.split_at_mut(size_of::<KeySeries>());
@@ -75,10 +75,17 @@ impl Task {
 impl LegId {
     /// The series by which members find a refund that has named its leg so. It must never change.
     pub fn series(self) -> KeySeries {
-        KeySeries::of(match self.position {
-            None => refund_key(self.transfer, 0),
-            Some(position) => own_key("leg", &(self.transfer, position)),
+        KeySeries::of(match (self.transfer, self.position) {
+            (TransferId::Nonce(leg), None) => refund_key(leg, 0),
+            (TransferId::Nonce(first), Some(position)) => own_key("leg", &(first, position)),
+            (other, position) => own_key("leg of", &(other.to_string(), position)),
         })
+    }
+
+    /// The leg, if this is its own id. Otherwise only its transfer's block says which is meant.
+    pub fn own(self) -> Option<OrderId> {
+        let (TransferId::Nonce(leg), None) = (self.transfer, self.position) else { return None };
+        Some(leg)
     }
 }
 

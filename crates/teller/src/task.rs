@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use kedge_ledger::{
     AccountId, Amount, BucketId, Currency, Digest, Height, Key, KeyedRequest, Leg,
-    MAX_METADATA_BYTES, MAX_STEPS, OrderId, Record, Reference, ScopedKey, ShardId, Step, Steps,
-    Timestamp,
+    MAX_METADATA_BYTES, MAX_STEPS, OrderId, Reference, ScopedKey, ShardId, Step, Steps, Timestamp,
 };
 use kedge_service::{Executed, Naming, Recorded, Request};
 
@@ -247,12 +246,9 @@ impl Task {
         Self(Work::ReadKey { id, with_content: true, is_for_write: true })
     }
 
-    /// Reads the transfer that `recorded` is a leg of.
+    /// Reads the transfer that `recorded` is a leg of, unless that is [an entry that travels](Self::trace_entry).
     pub fn read_record(recorded: Recorded) -> Self {
-        match recorded.record {
-            Record::Debited(leg, key) => Self::read_entry(recorded, leg.id(), key),
-            _ => Self(Work::ReadRecord(recorded.into())),
-        }
+        Self(Work::ReadRecord(recorded.into()))
     }
 
     /// Reads an account as it stands, by its number or its name.

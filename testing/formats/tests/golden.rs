@@ -14,8 +14,8 @@ use kedge_ledger::{Format, Order, Orders, signing_bytes, testing::transfer};
 /// Longer encodings are pinned by their hash.
 const LONGEST_IN_FULL: usize = 400;
 /// The story makes only the newest variants of these.
-const PARTLY_TOLD: [&str; 3] =
-    ["kedge/event-sections", "kedge/catalog-question", "kedge/catalog-reply"];
+const PARTLY_TOLD: [&str; 4] =
+    ["kedge/event-sections", "kedge/catalog-question", "kedge/catalog-reply", "kedge/key-page"];
 
 #[test]
 fn the_encodings_are_the_pinned_ones() {

@@ -191,6 +191,13 @@ impl<'a> Run<'a> {
             Step::Close(account, is_closed) => {
                 let mut state = self.beside(account)?;
                 state.terms.is_closed = is_closed;
+                if let Role::Borrower { limit, .. } | Role::Debtor { limit, .. } =
+                    &mut state.terms.role
+                    && is_closed
+                    && self.request.ends_credit
+                {
+                    *limit = 0;
+                }
                 self.change(account, rights.freeze, state)
             }
             Step::Compute { leg, amount, is_up_to, less } => {

@@ -107,6 +107,8 @@ plain_data! {
         pub may_travel: bool,
         /// Whether its signer says that its payees take their legs.
         pub assumes_payees: bool,
+        /// Whether its signer says that a closing takes the account's limit away.
+        pub ends_credit: bool,
     }
 }
 

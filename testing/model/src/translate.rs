@@ -105,7 +105,7 @@ pub fn fact(record: Record) -> Fact {
             before: before.0,
             after: after.0,
         },
-        Record::Debited(it, id) => Fact::Debited(transfer(it), key(id)),
+        Record::Debited(it, id) => Fact::Debited(transfer(it), key(id.key)),
         Record::Resolved(it, end) => Fact::Resolved(transfer(it), delivery(end)),
         Record::Stayed(ledger::Stay { id, arrival, end, records }) => {
             let end = match end {
@@ -113,7 +113,7 @@ pub fn fact(record: Record) -> Fact {
                 ledger::StayEnd::Done => End::Done,
                 ledger::StayEnd::Declined { step, why } => End::Declined(step, decline(why)),
             };
-            Fact::Stayed { key: key(id), arrival: arrival.map(ticket), end, records }
+            Fact::Stayed { key: key(id.key), arrival: arrival.map(ticket), end, records }
         }
         Record::Issued(account, currency) => Fact::Issued(account.get(), currency.0),
         Record::Received(receipt, by, end) => Fact::Received {
@@ -141,6 +141,7 @@ pub fn request(
             ledger::Assumption::Travel | ledger::Assumption::Payees
         ),
         assumes_payees: it.remarks.assumes == ledger::Assumption::Payees,
+        ends_credit: it.remarks.assumes == ledger::Assumption::ClosingEndsCredit,
         ran_at: None,
         has_signers_keys: it.keys().all(|id| id.key.0[..8] == signer.0[..8]),
         declined: match outcome {

@@ -436,7 +436,7 @@ fn find(bytes: &[u8], mark: &[u8]) -> Option<usize> {
 mod tests {
     use kedge_ledger::{
         Passport, PublicKey, Sequence, Step, StepState, TravellingEntry,
-        testing::{key, leg, shard, transfer},
+        testing::{entry_id, leg, shard, transfer},
     };
 
     use super::*;
@@ -444,7 +444,7 @@ mod tests {
     #[test]
     fn a_bundle_still_decodes_without_a_receipt_that_entries_followed() {
         let entry = TravellingEntry {
-            id: key(1, "k"),
+            id: entry_id(1, "k"),
             passport: Passport { signer: PublicKey([1; 32]), deadline: None, is_binding: false },
             steps: vec![StepState::Pending(Step::Pay(leg(2, 1, 1)))],
         };

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::try_join_all;
 use kedge_client::{Client, Cut, Error, cut_with_all_acknowledged};
-use kedge_ledger::{Books, Level, ScopedKey};
+use kedge_ledger::{Books, EntryId, Level};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -27,8 +27,8 @@ pub(super) async fn cut_with_all_decided(client: &Client) -> Result<Cut, Error> 
     Ok(cut)
 }
 
-/// The keys of the entries that are in flight at `cut`.
-async fn travelling(client: &Client, cut: &Cut) -> Result<BTreeSet<ScopedKey>, Error> {
+/// The entries that are in flight at `cut`.
+async fn travelling(client: &Client, cut: &Cut) -> Result<BTreeSet<EntryId>, Error> {
     let all = try_join_all(cut.anchors.iter().map(|it| client.books_of(&it.header))).await?;
     let sent_by = |source: &Books| {
         Vec::from_iter(all.iter().map(|it| (it.shard, it.channel(source.shard).received.count)))

@@ -71,16 +71,14 @@ impl Judge {
     pub(super) fn take(&mut self, place: (ShardId, Height), row: Row) -> Option<OldKey> {
         match row {
             Row::Leg(leg, way) => self.legs.push((leg, self.returns.would_show(leg, way, place))),
-            Row::Key(key) if self.legs.is_empty() => {
+            Row::Key(key) | Row::Decision(key, _) if self.legs.is_empty() => {
                 self.last = key.effect().unwrap_or(Effect::Unknown);
                 return Some(key);
             }
-            Row::Key(key) => {
+            Row::Key(key) | Row::Decision(key, _) => {
                 self.last = self.effect();
                 self.legs.clear();
-                debug_assert!(
-                    [Usage::Done, Usage::DoneOnArrival].map(|it| key.with(it)).contains(&key)
-                );
+                debug_assert_eq!(key, key.with(Usage::Done));
                 return Some(key.having(self.last));
             }
             Row::Alias(alias) => return Some(alias.having(self.last)),

@@ -2,7 +2,7 @@
 //! See journal/decisions/312-a-restore-reads-what-survives.md.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fs::File,
     io::{BufWriter, Write},
 };
@@ -213,11 +213,10 @@ impl Hindsight {
     ) -> Result<()> {
         let shipments = block.pieces.iter().flat_map(|it| &it.inputs).filter_map(Input::shipment);
         let entries = shipments.flat_map(|it| &it.claim.entries);
-        let arrived =
-            HashMap::<_, _>::from_iter(entries.map(|(_, it)| (it.id, it.passport.signer)));
+        let arrived = BTreeMap::from_iter(entries.map(|(_, it)| (it.id, it.passport.signer)));
         for record in &block.records {
             if let Record::Debited(leg, id) = *record
-                && let Some(signer) = arrived.get(&id).or(tellers.get(&id))
+                && let Some(signer) = arrived.get(&id).or(tellers.get(&id.key))
             {
                 let line = self.line(leg, if has_anchor { "debited" } else { "unanchored" });
                 writeln!(lost.with_keys, "{line},{signer}")?;

@@ -220,7 +220,7 @@ impl KeysWriter {
                 for key in page.keys {
                     self.push(
                         key.height,
-                        Row::Key(OldKey::from_index(key.fingerprint, key.usage)),
+                        Row::of(OldKey::from_index(key.fingerprint, key.usage), key.usage),
                     )?;
                 }
                 next = page.next;

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::Cut;
 use kedge_ledger::{
-    Anchor, Level, OrderId, Receipt, ScopedKey, ShardId, Ticket, Timestamp, Transfer,
+    Anchor, EntryId, Level, OrderId, Receipt, ShardId, Ticket, Timestamp, Transfer,
 };
 
 use super::{
@@ -45,7 +45,7 @@ pub(super) struct Partial {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct UnsentEntry {
     pub(super) ticket: Ticket,
-    pub(super) id: ScopedKey,
+    pub(super) id: EntryId,
     /// Those that it came with.
     pub(super) legs: Vec<Transfer>,
     /// Whether it has debited more since, or may have.
@@ -155,7 +155,7 @@ impl Notes {
     }
 
     /// Each entry that a lost block has split, and that was carried out, with its legs.
-    pub(super) fn decided(&self) -> impl Iterator<Item = (ScopedKey, &[Transfer])> {
+    pub(super) fn decided(&self) -> impl Iterator<Item = (EntryId, &[Transfer])> {
         self.partial.iter().flat_map(|it| &it.decided).map(|(id, legs)| (*id, &legs[..]))
     }
 

@@ -3,13 +3,14 @@
 use std::{
     collections::BTreeSet,
     fs::File,
-    io::{self, BufWriter, Read, Seek, Write},
+    io::{self, BufRead, BufReader, BufWriter, Seek, Write},
     path::Path,
 };
 
 use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_files::{PUBLIC, draft_in, sync};
-use kedge_ledger::{Genesis, Height, OrderId, ScopedKey, ShardId, Transfer};
+use kedge_ledger::{EntryId, Genesis, Height, OrderId, ShardId, Transfer};
 use kedge_service::Usage;
 use kedge_teller_server::{OldKey, OldKeys};
 
@@ -22,7 +23,7 @@ use super::{
     reckoned::Reckoned,
     rows::{Note, Row},
     settling::Settlement,
-    uses,
+    uses::{self, Journey, Stage},
 };
 
 /// What a restore changes of the keys in its backup's lists.
@@ -32,25 +33,60 @@ pub(super) struct Changes {
     /// The payments that it has not left with their payees.
     unpaid: BTreeSet<OrderId>,
     added: Vec<OldKey>,
+    /// What the lists may not say of the entries that the backup caught between shards.
+    journeys: Vec<Journey>,
 }
 
 impl Changes {
     pub(super) fn of(
-        (undone, notes): (&BTreeSet<ScopedKey>, &Notes),
+        (undone, notes): (&BTreeSet<EntryId>, &Notes),
         settlement: &Settlement,
         reckoned: &Reckoned,
     ) -> Self {
-        let departure = |id| OldKey::new(id, Usage::SetOut);
+        let departure = |id: EntryId| OldKey::new(id.key, Usage::SetOut);
         // A partial backup may have some debits of an entry that it could not follow, and lack its key.
         let split = notes.unsent_entries().filter(|it| it.debits_more && !undone.contains(&it.id));
-        let lost_requests = undone.iter().map(|&id| OldKey::of_lost_request(id, false));
+        let lost_requests = undone.iter().map(|&id| OldKey::of_lost_request(id.key, false));
         let lost_payments = notes.unsent().map(|it| OldKey::of_lost_payment(&it));
         let lost = lost_requests.chain(lost_payments).chain(reckoned.rows());
         Self {
             undone: undone.iter().copied().map(departure).collect(),
             unpaid: settlement.unpaid().collect(),
-            added: split.map(|it| departure(it.id)).chain(lost).collect(),
+            added: lost.collect(),
+            journeys: (split.map(|it| Journey::of(it.id, Stage::SetOut)))
+                .chain(undone.iter().map(|&id| Journey::of(id, Stage::Undone)))
+                .collect(),
         }
+    }
+}
+
+/// The rows whose hashes begin with one byte, in a temporary file.
+struct Pile(BufWriter<File>);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Piled {
+    Key(OldKey),
+    Journey(Journey),
+}
+
+impl Pile {
+    /// One row for each key, in order.
+    fn sum(self) -> Result<Vec<[u8; 16]>> {
+        let mut file = self.0.into_inner()?;
+        file.rewind()?;
+        let (mut file, mut keys, mut journeys) = (BufReader::new(file), Vec::new(), Vec::new());
+        while !file.fill_buf()?.is_empty() {
+            match Piled::deserialize_reader(&mut file)? {
+                Piled::Key(key) => keys.push(key.0),
+                Piled::Journey(journey) => journeys.push(journey),
+            }
+        }
+        journeys.sort_unstable();
+        let by_key = journeys.chunk_by(|left, right| left.key == right.key);
+        keys.extend(by_key.filter_map(uses::sum_of_entries).map(|it| it.0));
+        keys.sort_unstable();
+        let by_key = keys.chunk_by(|left, right| OldKey(*left).hash() == OldKey(*right).hash());
+        Ok(by_key.filter_map(uses::sum).map(|it| it.0).collect())
     }
 }
 
@@ -72,33 +108,40 @@ impl Sorted {
         (inherited, changes): (Option<OldKeys>, Changes),
         are_all: bool,
     ) -> Result<Self> {
-        let piles = (0..=u8::MAX).map(|_| tempfile::tempfile().map(BufWriter::new));
+        let piles = (0..=u8::MAX).map(|_| tempfile::tempfile().map(BufWriter::new).map(Pile));
         let mut piles = piles.collect::<io::Result<Vec<_>>>()?;
-        let mut deal = |key: OldKey| piles[usize::from(key.0[0])].write_all(&key.0);
+        let mut deal = |row: Piled| {
+            let (Piled::Key(key) | Piled::Journey(Journey { key, .. })) = row;
+            row.serialize(&mut piles[usize::from(key.0[0])].0)
+        };
         let mut judge = Judge::new(returns_in(lists)?, changes.unpaid);
         let is_kept = |key: &OldKey| !changes.undone.contains(&key.with(Usage::SetOut));
         for &(folder, shard, list) in lists {
             list.read((folder, shard), |height, row| {
-                judge.take((shard, height), row).filter(is_kept).map_or(Ok(()), &mut deal)
+                let Some(key) = judge.take((shard, height), row) else { return Ok(()) };
+                match Journey::in_row((shard, height), row, key) {
+                    Some(journey) => deal(Piled::Journey(journey)),
+                    None if is_kept(&key) => deal(Piled::Key(key)),
+                    None => Ok(()),
+                }
             })?;
         }
-        changes.added.into_iter().try_for_each(&mut deal)?;
+        changes.added.into_iter().map(Piled::Key).try_for_each(&mut deal)?;
+        changes.journeys.into_iter().map(Piled::Journey).try_for_each(&mut deal)?;
         for page in inherited.iter().flat_map(OldKeys::pages) {
-            page?.into_iter().filter(|it| *it != OldKey::UNLISTED).try_for_each(&mut deal)?;
+            page?
+                .into_iter()
+                .filter(|it| *it != OldKey::UNLISTED)
+                .map(Piled::Key)
+                .try_for_each(&mut deal)?;
         }
         if !are_all {
-            deal(OldKey::UNLISTED)?;
+            deal(Piled::Key(OldKey::UNLISTED))?;
         }
 
         let (mut file, mut hasher, mut count) = (tempfile::tempfile()?, blake3::Hasher::new(), 0);
         for pile in piles {
-            let (mut pile, mut bytes) = (pile.into_inner()?, Vec::new());
-            pile.rewind()?;
-            pile.read_to_end(&mut bytes)?;
-            let keys = bytes.as_chunks_mut().0;
-            keys.sort_unstable();
-            let by_key = keys.chunk_by(|left, right| OldKey(*left).hash() == OldKey(*right).hash());
-            let distinct = Vec::from_iter(by_key.filter_map(uses::sum).map(|it| it.0));
+            let distinct = pile.sum()?;
             file.write_all(distinct.as_flattened())?;
             hasher.update(distinct.as_flattened());
             count += distinct.iter().filter_map(|&it| OldKey(it).effect()).count() as u64;

@@ -7,8 +7,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    AccountId, BucketId, CallKind, Delivery, Epoch, Level, Nonce, OrderId, Outcome, Receipt,
-    Record, Requested, StayEnd, Transfer,
+    AccountId, BucketId, CallKind, Delivery, Epoch, Height, Level, Nonce, OrderId, Outcome,
+    Receipt, Record, Requested, ShardId, StayEnd, Transfer,
 };
 use kedge_service::Usage;
 use kedge_teller::{Effect, refunded_leg};
@@ -21,6 +21,8 @@ const MOST_OWN_RECORDS: usize = u8::MAX as usize;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Row {
     Key(OldKey),
+    /// How the entry ended that set out from this block with the key.
+    Decision(OldKey, (ShardId, Height)),
     /// A payment of the request whose key comes next.
     Leg(OrderId, Way),
     /// Another name for the key before it.
@@ -41,6 +43,7 @@ pub(super) enum Way {
 
 const ALIAS: u8 = 19;
 const NOTE: u8 = 20;
+const DECISION: u8 = 21;
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Note {
@@ -53,6 +56,11 @@ pub(super) enum Note {
 }
 
 impl Row {
+    /// The row of a `key` that has this `usage`.
+    pub(super) fn of(key: OldKey, usage: Usage) -> Self {
+        usage.decides().map_or(Self::Key(key), |first_block| Self::Decision(key, first_block))
+    }
+
     /// What the backup of a ledger at `level` has of it.
     pub(super) fn at(self, level: Level) -> Option<Self> {
         match self {
@@ -61,7 +69,7 @@ impl Row {
                 Some(Self::Key(key.with(Usage::Done)))
             }
             Self::Key(_) => Some(self),
-            Self::Leg(..) | Self::Alias(_) | Self::Note(_) => None,
+            Self::Decision(..) | Self::Leg(..) | Self::Alias(_) | Self::Note(_) => None,
         }
     }
 }
@@ -70,6 +78,9 @@ impl BorshSerialize for Row {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match *self {
             Self::Key(key) => key.serialize(writer),
+            Self::Decision(key, block) => {
+                (key.tagged(DECISION), key.tag(), block).serialize(writer)
+            }
             Self::Leg(OrderId { payer, nonce }, way) => {
                 let number = u128::from(payer.get()) << 64 | u128::from(nonce.0);
                 (number | u128::from(way as u8) << 120).serialize(writer)
@@ -91,6 +102,10 @@ impl BorshDeserialize for Row {
         }
         Ok(match head.tag() {
             ALIAS => Self::Alias(head),
+            DECISION => {
+                let (tag, first_block) = BorshDeserialize::deserialize_reader(reader)?;
+                Self::Decision(head.tagged(tag), first_block)
+            }
             NOTE => Self::Note(Note::deserialize_reader(reader)?),
             _ => Self::Key(head),
         })
@@ -114,7 +129,7 @@ impl Tracer {
         {
             let legs = stay.own(&self.recent).iter().filter_map(leg_of);
             rows.extend(legs.filter(|_| stay.end == StayEnd::Done));
-            rows.push(Row::Key(OldKey::new(id, usage)));
+            rows.push(Row::of(OldKey::new(id, usage), usage));
         }
         if self.recent.len() == 2 * MOST_OWN_RECORDS {
             self.recent.drain(..MOST_OWN_RECORDS);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use kedge_ledger::{
-    Account, AccountId, Amount, Issue, OrderId, Receipt, ScopedKey, Transfer, TravellingEntry,
+    Account, AccountId, Amount, EntryId, Issue, OrderId, Receipt, Transfer, TravellingEntry,
 };
 
 use super::{advances::Shortfall, notes::Notes};
@@ -14,7 +14,7 @@ pub(super) struct Settlement {
     /// What was done with each payment.
     lines: Vec<(Transfer, &'static str)>,
     /// The entry of each leg.
-    keys: BTreeMap<OrderId, ScopedKey>,
+    keys: BTreeMap<OrderId, EntryId>,
     /// What each payee of a reversed payment could not give back.
     pub(super) shortfalls: BTreeMap<AccountId, Shortfall>,
 }
@@ -35,8 +35,9 @@ impl Settlement {
         let line = |(transfer, outcome): (Transfer, &str)| {
             let Transfer { payer, nonce, payee, amount, reference, currency, .. } = transfer;
             let code = last(known.code(currency));
-            let key =
-                entry(&self.keys.get(&transfer.id()).map(ToString::to_string).unwrap_or_default());
+            let key = entry(
+                &self.keys.get(&transfer.id()).map(|it| it.key.to_string()).unwrap_or_default(),
+            );
             format!("{payer},{nonce},{payee},{amount},{reference},{outcome}{code}{key}\n")
         };
         let lines = self.lines.iter().copied().chain(earlier.iter().map(|&it| (it, "came_back")));
@@ -50,13 +51,13 @@ impl Settlement {
 /// back. It then takes back each payment that has arrived, though the backup lacks its debit.
 pub(super) fn settle(
     (receipts, entries): (&[Receipt], &[TravellingEntry]),
-    (notes, undone): (&Notes, &BTreeSet<ScopedKey>),
+    (notes, undone): (&Notes, &BTreeSet<EntryId>),
     accounts: &mut BTreeMap<AccountId, Account>,
 ) -> Result<Settlement> {
     let carried = entries.iter().flat_map(|it| it.legs().map(|leg| (leg.id(), it.id)));
     let unsent = notes.unsent_entries().map(|it| (it.id, &it.legs[..])).chain(notes.decided());
     let unsent = unsent.flat_map(|(id, legs)| legs.iter().map(move |leg| (leg.id(), id)));
-    let keys = BTreeMap::<OrderId, ScopedKey>::from_iter(carried.chain(unsent));
+    let keys = BTreeMap::from_iter(carried.chain(unsent));
     // The resend of its entry pays such a leg, so it has one line, and not one that asks for a payment.
     let (mut lines, mut listed) = (Vec::new(), BTreeSet::new());
     let mut note = |transfer: Transfer, outcome| {
@@ -161,7 +162,7 @@ impl Twins {
 fn cancel_out(
     (receipts, entries): (&[Receipt], &[TravellingEntry]),
     notes: &Notes,
-    is_undone: impl Fn(ScopedKey, &Transfer) -> bool,
+    is_undone: impl Fn(EntryId, &Transfer) -> bool,
 ) -> Remainder {
     let unsent = || notes.partial.iter().flat_map(|it| &it.unsent).map(|(_, receipt)| receipt);
     let returns = unsent().filter(|it| matches!(it, Receipt::Return(_)));
@@ -200,7 +201,7 @@ mod tests {
     use kedge_ledger::{
         Currency, Nonce, Passport, PublicKey, Reference, Role, Sequence, Step, StepState, Terms,
         Ticket,
-        testing::{key, shard, transfer},
+        testing::{entry_id, shard, transfer},
     };
 
     use super::*;
@@ -283,7 +284,7 @@ mod tests {
     fn notes(receipts: &[Receipt], carried: &[Transfer]) -> Notes {
         let ticket = Ticket { source: shard(1), destination: shard(2), sequence: Sequence(0) };
         let entry =
-            UnsentEntry { ticket, id: key(1, "k"), legs: carried.into(), debits_more: true };
+            UnsentEntry { ticket, id: entry_id(1, "k"), legs: carried.into(), debits_more: true };
         let unsent = receipts.iter().map(|&it| (ticket, it)).collect();
         let partial = Partial { unsent, unsent_entries: vec![entry], ..Partial::default() };
         Notes { partial: Some(partial), ..Notes::default() }
@@ -294,7 +295,7 @@ mod tests {
         let [first, second] = [1, 2].map(|payer| transfer(payer, 0, 3, 5));
         let passport = Passport { signer: PublicKey([0; 32]), deadline: None, is_binding: true };
         let steps = vec![StepState::Debited(first), StepState::Pending(Step::Pay(second.leg()))];
-        ([first, second], [TravellingEntry { id: key(1, "k"), passport, steps }])
+        ([first, second], [TravellingEntry { id: entry_id(1, "k"), passport, steps }])
     }
 
     #[test]

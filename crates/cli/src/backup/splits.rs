@@ -6,26 +6,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_ledger::{
-    Books, Delivery, OrderId, Receipt, Record, ScopedKey, Sequence, ShardId, StayEnd, Ticket,
+    Books, Delivery, EntryId, OrderId, Receipt, Record, Sequence, ShardId, StayEnd, Ticket,
     Transfer,
 };
 
 use super::notes::UnsentEntry;
 
 /// The entries that were carried out, each with its legs, but for those that are seen to have come back.
-pub(super) type Decided = Vec<(ScopedKey, Vec<Transfer>)>;
+pub(super) type Decided = Vec<(EntryId, Vec<Transfer>)>;
 
 pub(super) struct Trails {
-    /// The entries and legs whose arrivals have yet to be read, with their entries' keys.
-    awaited: BTreeMap<Ticket, ScopedKey>,
-    decided: BTreeMap<ScopedKey, Vec<Transfer>>,
+    /// The entries and legs whose arrivals have yet to be read, with their entries.
+    awaited: BTreeMap<Ticket, EntryId>,
+    decided: BTreeMap<EntryId, Vec<Transfer>>,
     came_back: BTreeSet<OrderId>,
     /// The entries with an arrival that cannot be read.
-    untraced: BTreeSet<ScopedKey>,
+    untraced: BTreeSet<EntryId>,
 }
 
 /// Some arrivals at one shard.
-pub(super) struct Sought(BTreeMap<Ticket, ScopedKey>);
+pub(super) struct Sought(BTreeMap<Ticket, EntryId>);
 
 impl Sought {
     /// The first that is sought of those from `source`.
@@ -105,7 +105,7 @@ impl Trails {
         Vec::from_iter(self.decided)
     }
 
-    fn follow(&mut self, id: ScopedKey, leg: Transfer, delivery: Delivery) {
+    fn follow(&mut self, id: EntryId, leg: Transfer, delivery: Delivery) {
         match delivery {
             Delivery::Credited => {}
             Delivery::Returned(_) | Delivery::Refunded => _ = self.came_back.insert(leg.id()),

@@ -1,5 +1,6 @@
 //! The stream against real blocks of random requests, while buckets move and every answer may fail.
 
+mod entries;
 mod history;
 mod refunds;
 mod shapes;

@@ -239,7 +239,7 @@ impl Event {
         let in_a_word = |why: ledger::Decline| why.to_string().replace(' ', "_");
         match &mut record {
             &mut ledger::Record::Debited(leg, id) => {
-                let (account, key) = of_key(id);
+                let (account, key) = of_key(id.key);
                 return Some(Self::Debited { transfer: of_leg(leg), account, key });
             }
             &mut ledger::Record::Resolved(leg, delivery) => {
@@ -252,7 +252,7 @@ impl Event {
                 return Some(Self::Resolved { transfer: of_leg(leg), delivery, onward });
             }
             &mut ledger::Record::Stayed(ledger::Stay { id, arrival, end, .. }) => {
-                let ((account, key), ticket) = (of_key(id), arrival.map(of_ticket));
+                let ((account, key), ticket) = (of_key(id.key), arrival.map(of_ticket));
                 let (onward, reason) = match end {
                     ledger::StayEnd::Onward(it) => (Some(of_ticket(it)), None),
                     ledger::StayEnd::Done => (None, None),

@@ -98,6 +98,9 @@ impl Debts {
 pub struct ShortAmount([u8; 7]);
 
 impl ShortAmount {
+    /// Nothing.
+    pub const ZERO: Self = Self([0; 7]);
+
     /// `amount`, if it fits.
     pub fn new(amount: Amount) -> Option<Self> {
         let [bytes @ .., 0] = amount.0.to_le_bytes() else { return None };

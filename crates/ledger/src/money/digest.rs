@@ -79,6 +79,8 @@ pub enum Assumption {
     /// Its steps in other buckets are meant, so it [travels](KeyedRequest::travels). So does one that
     /// assumes its payees.
     Travel,
+    /// An account that it closes has no overdraft from then on. Below level 6, a closing leaves the limit.
+    ClosingEndsCredit,
 }
 
 impl Assumption {
@@ -86,7 +88,7 @@ impl Assumption {
     pub(crate) fn level(self) -> Level {
         match self {
             Self::Nothing | Self::Currency | Self::Repays(_) => Level::BASE,
-            Self::Payees | Self::Travel => Level::EXPLICIT,
+            Self::Payees | Self::Travel | Self::ClosingEndsCredit => Level::EXPLICIT,
         }
     }
 }

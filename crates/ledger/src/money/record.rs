@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 
 use crate::{
-    AccountId, Amount, Currency, HandOver, Height, Loan, Note, Opening, Order, OrderId, Receipt,
-    Requested, ScopedKey, Stay, Ticket, Transfer, formats,
+    AccountId, Amount, Currency, EntryId, HandOver, Height, Loan, Note, Opening, Order, OrderId,
+    Receipt, Requested, Stay, Ticket, Transfer, formats,
 };
 
 /// One thing that happened. A void input leaves none.
@@ -37,8 +37,8 @@ pub enum Record {
     OpenedIn(Opening, Currency),
     /// Something that the records beside it do not show.
     Noted(Note),
-    /// A leg of the travelling entry with this key was debited. It shows no payment: the entry can still fail.
-    Debited(Transfer, ScopedKey),
+    /// A leg of this travelling entry was debited. It shows no payment: the entry can still fail.
+    Debited(Transfer, EntryId),
     /// A travelling entry was decided, and this is where the money of one of its legs went.
     Resolved(Transfer, Delivery),
     /// A travelling entry set out, went on, or was decided.

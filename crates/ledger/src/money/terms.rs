@@ -283,6 +283,18 @@ impl Role {
         }
     }
 
+    /// The same role with a limit of zero. What is lent stays, and can no longer be spent.
+    #[must_use]
+    pub fn without_limit(self) -> Self {
+        match self {
+            Self::Borrower { lent, .. } => Self::Borrower { lent, limit: Amount::ZERO },
+            Self::Debtor { lent, max, .. } => {
+                Self::Debtor { lent, limit: crate::ShortAmount::ZERO, max }
+            }
+            Self::Plain | Self::Capped { .. } | Self::Officer(_) | Self::Hold { .. } => self,
+        }
+    }
+
     /// The account's ceiling, if it has one.
     #[inline]
     pub fn max(&self) -> Option<Amount> {

@@ -9,8 +9,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, Assumption, Decline, Delivery, KeyedRequest, MAX_STEPS, Note, PublicKey,
-    Record, ScopedKey, Step, Ticket, Timestamp, Transfer, at_most,
+    AccountId, Amount, Assumption, Decline, Delivery, Height, KeyedRequest, MAX_STEPS, Note, Place,
+    PublicKey, Record, ScopedKey, ShardId, Step, Ticket, Timestamp, Transfer, at_most,
 };
 
 /// The most visits of one entry.
@@ -19,11 +19,44 @@ pub const MAX_VISITS: usize = 8;
 /// How long an entry that [binds](KeyedRequest::binds) may travel, if its caller gave no deadline.
 pub const DEFAULT_TRAVEL_US: u64 = 60_000_000;
 
+/// Names one travelling entry. Its key alone does not, since that can be used again after its window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct EntryId {
+    /// The key that its first bucket has used.
+    pub key: ScopedKey,
+    /// Where it did that.
+    pub origin: Origin,
+}
+
+/// The first record of a travelling entry's first stay. An entry leaves only a final block, so no rebuild
+/// gives that place to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Origin {
+    /// The entry's first shard.
+    pub shard: ShardId,
+    /// The block that has its request.
+    pub height: Height,
+    /// The record's position in that block.
+    pub index: u32,
+}
+
+impl Origin {
+    /// Its shard and its height.
+    pub fn block(self) -> (ShardId, Height) {
+        (self.shard, self.height)
+    }
+
+    /// Where it is in its shard.
+    pub fn place(self) -> Place {
+        Place { height: self.height, index: self.index }
+    }
+}
+
 /// An entry on its way to the shard of its next step. It takes one number in its channel.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TravellingEntry {
-    /// The key that its first bucket has used.
-    pub id: ScopedKey,
+    /// Which entry it is.
+    pub id: EntryId,
     /// On whose word it debits, and until when.
     pub passport: Passport,
     /// All of its steps. Those that have run come first.
@@ -64,8 +97,8 @@ pub enum StepState {
 /// The record that closes what one shard did with a travelling entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stay {
-    /// The entry's key.
-    pub id: ScopedKey,
+    /// Which entry.
+    pub id: EntryId,
     /// The receipt that it came as, unless it began here.
     pub arrival: Option<Ticket>,
     /// What came of it.
@@ -144,7 +177,7 @@ impl TravellingEntry {
     /// How many operations an entry of so many steps takes up, in a bundle and in a block. It is no longer
     /// than as many receipts.
     pub const fn weight_of(steps: usize) -> usize {
-        steps.saturating_add(steps / 7).saturating_add(2)
+        steps.saturating_add(steps.saturating_add(3) / 7).saturating_add(2)
     }
 
     /// How many operations it takes up.
@@ -257,13 +290,13 @@ mod tests {
     use super::*;
     use crate::{
         Bundle, Measure, Receipt, Sequence, StepSet, encoded_length,
-        testing::{key, leg, shard, transfer},
+        testing::{entry_id, leg, shard, transfer},
     };
 
     fn entry(steps: Vec<StepState>) -> TravellingEntry {
         let passport =
             Passport { signer: PublicKey([1; 32]), deadline: Some(Timestamp(1)), is_binding: true };
-        TravellingEntry { id: key(1, "k"), passport, steps }
+        TravellingEntry { id: entry_id(1, "k"), passport, steps }
     }
 
     #[test]

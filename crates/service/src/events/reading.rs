@@ -12,7 +12,7 @@ use kedge_ledger::{
 };
 
 use super::{Alteration, Cause, Entry, Fact, Held, SECTION_BYTES, Section};
-use crate::{entry_id, refund_claim};
+use crate::{first_leg, refund_claim};
 
 impl Section {
     /// The section of `block` that starts at its record `first`. It is `None` if the block's
@@ -81,9 +81,11 @@ impl<'a> Reading<'a> {
             if let Record::Stayed(stay) = record {
                 let start = before.len().saturating_sub(stay.own(before).len());
                 let own = &self.block.records[start..=before.len()];
-                let (key, first, second_key) = (stay.id, entry_id(own), Some(Cause::PARTIAL));
+                let (key, first, second_key) = (stay.id.key, first_leg(own), Some(Cause::PARTIAL));
                 let (captured, metadata, step) = (None, Vec::new(), Some(0));
-                let cause = Arc::new(Cause { key, second_key, first, captured, metadata, step });
+                let origin = Some(stay.id.origin);
+                let cause =
+                    Arc::new(Cause { key, second_key, first, captured, metadata, step, origin });
                 entries.extend(self.stay(&cause, start, own).into_iter().rev());
                 rest = &before[..start];
                 continue;
@@ -160,8 +162,9 @@ impl<'a> Reading<'a> {
                 }
                 Record::Stayed(Stay { id, end: StayEnd::Declined { step, why }, .. }) => {
                     let leg = states.get(usize::from(step)).and_then(leg_of);
-                    (Fact::RequestDeclined(id.scope, leg, why), step.into())
+                    (Fact::RequestDeclined(id.key.scope, leg, why), step.into())
                 }
+                Record::Stayed(Stay { arrival: None, .. }) => (Fact::SetOut, 0),
                 _ => return None,
             };
             let cause = Some(at_step(cause, step as u8, None));
@@ -182,7 +185,8 @@ impl<'a> Reading<'a> {
         let second_key =
             refund_claim(request).map(|(key, _)| key).filter(|&it| it != Cause::PARTIAL);
         let step = (request.digest.kind() == Some(CallKind::Entry)).then_some(0);
-        let whole = Cause { key, second_key, first: None, captured: None, metadata, step };
+        let whole =
+            Cause { key, second_key, first: None, captured: None, metadata, step, origin: None };
         if let Outcome::Declined { step, why } = outcome {
             let earlier_legs = request.steps.iter().take(step.into()).filter(|it| it.pays());
             let leg = request.steps.get(usize::from(step)).and_then(Step::asked_leg);
@@ -196,8 +200,9 @@ impl<'a> Reading<'a> {
             entries.push(Entry { cause, ..self.entry(start, Fact::KeyCancelled(key.scope), 0) });
             return Some(());
         }
-        if let [.., Record::Stayed(_)] = own {
-            let cause = Arc::new(Cause { first: entry_id(own), ..whole });
+        if let [.., Record::Stayed(stay)] = own {
+            let cause =
+                Arc::new(Cause { first: first_leg(own), origin: Some(stay.id.origin), ..whole });
             entries.extend(self.stay(&cause, start, own));
             return Some(());
         }

@@ -1,7 +1,7 @@
 //! Reading a transfer by its id.
 
 use axum::response::Response;
-use kedge_ledger::OrderId;
+use kedge_ledger::{OrderId, Record};
 use kedge_service::Recorded;
 use kedge_teller::{Answer, Failure, FullId, Marked, Task, Transfer, TransferId};
 
@@ -15,6 +15,9 @@ pub(super) async fn transfer(caller: Caller) -> Result<Response, Problem> {
         let id = id.on(caller.app.mark())?;
         let order = match id.id {
             TransferId::Key(key) => return caller.run(Task::read_key(key, true)).await,
+            TransferId::Entry(entry) => {
+                return Ok(Answer::Transfer(caller.entry(Task::trace_named_entry(entry)).await?));
+            }
             TransferId::Nonce(order) => order,
         };
         let (recorded, mut transfer) = caller.transfer_of(order).await?;
@@ -52,6 +55,22 @@ impl Caller {
         }
         let client = self.app.client.corroborating();
         let recorded = Box::pin(client.order(order)).await?.ok_or(Failure::NotFound)?;
-        Ok((recorded, transfer_in(self.run(Task::read_record(recorded)).await?)))
+        let transfer = match recorded.record {
+            Record::Debited(_, entry) => self.entry(Task::trace_entry(entry)).await?,
+            _ => transfer_in(self.run(Task::read_record(recorded)).await?),
+        };
+        Ok((recorded, transfer))
+    }
+
+    /// The travelling entry that `trace` reads, with the committee whose endings its first legs' ids have.
+    async fn entry(&self, trace: Task) -> Result<Transfer, Problem> {
+        let Answer::Traced(found) = self.run(trace).await? else {
+            unreachable!("it traces an entry")
+        };
+        let (first, mut entry) = *found;
+        let rebuild =
+            self.known_as_of(&first).await?.rebuilds.behind(first.block(), entry.id.payer());
+        entry.block.rebuilds = rebuild.map_or(0, |edition| edition.0 as u32);
+        Ok(entry)
     }
 }

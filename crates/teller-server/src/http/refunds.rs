@@ -15,7 +15,7 @@ use kedge_ledger::{
 use kedge_service::{Cursor, Refusal, Selection};
 use kedge_teller::{
     Answer, Call, Failure, FoundLeg, FullId, LegId, Marked, Refund, Status, Task, Transfer,
-    TransferId, Unrefundable, WaitFor,
+    TransferId, WaitFor,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -188,8 +188,8 @@ impl Caller {
 
     /// The leg that is `named` so, if that is its own id, or the refund that has used `key` says which it is.
     async fn leg_behind(&self, named: LegId, key: ScopedKey) -> Result<Option<OrderId>, Failure> {
-        if named.position.is_none() {
-            return Ok(Some(named.transfer));
+        if let Some(leg) = named.own() {
+            return Ok(Some(leg));
         }
         match self.peek(Task::recall_content(key)).await {
             Answer::Transfer(it) | Answer::Unfinished(it) => {
@@ -211,7 +211,7 @@ impl Caller {
         replay: impl Fn((OrderId, AccountId)) -> Task,
     ) -> Result<Option<Task>, Problem> {
         let Some(named) = leg_id(id, position) else { return Ok(None) };
-        let payer = named.transfer.payer;
+        let payer = named.transfer.payer();
         let selection = Selection { newest_first: true, ..Selection::default() };
         let statement = stream::try_unfold(Some(selection.start()), async |from| match from {
             Some(from) => self.payers_of(payer, selection, from).await.map(Some),
@@ -294,18 +294,16 @@ impl Caller {
         find: fn(LegId) -> Task,
         parties: fn(&FoundLeg) -> [AccountId; 2],
     ) -> Result<FoundLeg, Problem> {
-        let found = match id.id {
-            TransferId::Nonce(transfer) => self.run(find(LegId { transfer, position })).await,
-            TransferId::Key(_) => Err(Failure::from(Unrefundable::LegNotPaid).into()),
-        };
-        match found {
+        match self.run(find(LegId { transfer: id.id, position })).await {
             Ok(Answer::Leg(leg)) if parties(&leg).iter().any(|&it| self.permit.covers(it)) => {
                 let hidden = self.hidden(parties(&leg).into()).await?;
                 let is_shown = |it: &AccountId| self.permit.covers(*it) && !hidden.contains(it);
                 if !parties(&leg).iter().any(is_shown) {
                     return Err(super::privacy::another_custodians());
                 }
-                self.ensure_names(id, &leg.debit).await?;
+                if let Some(named) = &leg.named {
+                    self.ensure_names(id, named).await?;
+                }
                 Ok(*leg)
             }
             Ok(_) => Err(Problem::uncovered()),
@@ -314,10 +312,9 @@ impl Caller {
     }
 }
 
-/// Only a transfer with a nonce has legs.
+/// A transfer whose id is its key's has no legs.
 fn leg_id(id: FullId, position: Option<u8>) -> Option<LegId> {
-    let TransferId::Nonce(transfer) = id.id else { return None };
-    Some(LegId { transfer, position })
+    (!matches!(id.id, TransferId::Key(_))).then_some(LegId { transfer: id.id, position })
 }
 
 fn is_cancelled(answer: &Answer) -> bool {

@@ -469,6 +469,7 @@ fn fits(shard: ShardId, request: &Request, reply: &Reply) -> bool {
             Reply::Bulk(BulkReply::Progress { arrivals, .. }),
         ) => asked.len() == arrivals.len(),
         (Request::Bulk(Bulk::Credits { .. }), Reply::Bulk(BulkReply::Credits(_))) => true,
+        (Request::Query(Query::Feed { .. }), Reply::Feed(_)) => true,
         (Request::Probes(asked), Reply::Traces(found)) => asked.0.len() == found.0.len(),
         (Request::Query(Query::Requests { indexes, .. }), Reply::Requests(found)) => {
             indexes.len() == found.len()

@@ -69,6 +69,10 @@ pub(super) fn agree(one: &Reply, other: &Reply) -> bool {
         (Reply::Requests(one), Reply::Requests(other)) => {
             one.iter().map(request).eq(other.iter().map(request))
         }
+        (Reply::Feed(one), Reply::Feed(other)) => {
+            let first = |items: &[Recorded]| record(&items.first().copied());
+            one.items.len().max(other.items.len()) <= 1 && first(&one.items) == first(&other.items)
+        }
         (Reply::Catalog(one), Reply::Catalog(other)) => one == other,
         (Reply::Bulk(BulkReply::Credits(one)), Reply::Bulk(BulkReply::Credits(other))) => {
             one.rebuilds == other.rebuilds

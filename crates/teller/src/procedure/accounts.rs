@@ -5,7 +5,8 @@ use std::io;
 use borsh::BorshSerialize;
 use kedge_ledger::{
     Account, AccountId, AccountName, Amount, Assumption, Currency, Digest, KeyedRequest, Label,
-    LoanShare, PublicKey, Reference, Remarks, ScopedKey, Step, Steps, Till, is_spelled_as_a_name,
+    Level, LoanShare, PublicKey, Reference, Remarks, ScopedKey, Step, Steps, Till,
+    is_spelled_as_a_name,
 };
 use kedge_service::{Holder, Naming};
 
@@ -208,9 +209,7 @@ async fn open_once(
                 let made = made.ok_or(Failure::Unavailable(None))?;
                 return if replayed { open_already(made) } else { Ok((made, false)) };
             }
-            Err(Halt::Failed(
-                Failure::NameTaken | Failure::KeyReused | Failure::DoneBeforeRestore,
-            )) => {}
+            Err(Halt::Failed(Failure::NameTaken | Failure::KeyReused | Failure::Forgotten(_))) => {}
             Err(halt) => return Err(halt),
         }
         if let [Some(found)] = desk.accounts([name]).await? {
@@ -234,6 +233,9 @@ async fn update(
         ..request(account, digest, change.steps(account, till), keyed.clone())
     };
     let outcome = match change.limit {
+        _ if desk.has(Level::EXPLICIT) && lends_while_closed(&desk, account, change).await? => {
+            desk.write_or_replay((id, digest), Err(Failure::NoSuchPayee(account).into())).await
+        }
         _ if desk.is_lane(account) => {
             desk.write_or_replay((id, digest), Err(Failure::NotAllowed(account).into())).await
         }
@@ -261,6 +263,19 @@ async fn update(
     }
     let holder = Box::new(desk.account(account).await?);
     Ok(Answer::Changed { holder, replayed: outcome.replayed })
+}
+
+/// Whether `change` gives a limit to an account that it closes, or a higher one to one that stays closed.
+async fn lends_while_closed(desk: &Desk, id: AccountId, change: Change) -> Result<bool, Failure> {
+    let limit = change.limit.map(|it| it.amount).or(change.debt_limit).unwrap_or_default();
+    match change.is_closed {
+        _ if limit == Amount::ZERO => Ok(false),
+        Some(is_closed) => Ok(is_closed),
+        None => {
+            let terms = desk.account(id).await?.account.terms;
+            Ok(terms.is_closed && limit > terms.role.limit())
+        }
+    }
 }
 
 /// Waits until `lender` is sure to take a repayment. One that came back would be the borrower's own money.

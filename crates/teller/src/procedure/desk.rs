@@ -10,8 +10,8 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, Level, Measure, OrderId, PublicKey,
-    ScopedKey, Seen, ShardId, Step, StepSet, Timestamp,
+    AccountId, Assumption, BUCKETS, BucketId, Digest, KeyedRequest, Level, Measure, OrderId, Place,
+    PublicKey, ScopedKey, Seen, ShardId, Step, StepSet, Timestamp,
 };
 use kedge_service::{
     Catalog, Executed, HoldState, Holder, Naming, Query, Recorded, Refusal, Reply, Request,
@@ -122,7 +122,7 @@ impl Desk {
     }
 
     fn remembered(&self, of: &Recorded) -> Option<Option<Executed>> {
-        self.tray().traced.as_ref()?.request_of(of)
+        self.tray().traced.as_ref()?.request_at(of.shard, of.place)
     }
 
     /// Answers [`signs_for`](Self::signs_for), if that is what the procedure waits for.
@@ -177,6 +177,10 @@ impl Desk {
         self.is_versioned().then_some(()).ok_or(Failure::Refused(Refusal::NeedsUpgrade))
     }
 
+    pub(super) fn has_shard(&self, shard: ShardId) -> bool {
+        shard.index() < self.shards
+    }
+
     pub(super) fn custodian(&self) -> Result<PublicKey, Failure> {
         self.custodian.as_ref().map(|it| it.0).ok_or(Failure::NoOfficer)
     }
@@ -214,6 +218,10 @@ impl Desk {
     pub(super) async fn write(&self, mut request: KeyedRequest) -> Result<Transfer, Halt> {
         if let (true, &[Step::Pay(leg)]) = (self.forces, &request.steps[..]) {
             request.steps[0] = Step::Compute { leg, measure: Measure::Forced, less: StepSet(0) };
+        }
+        let closes = request.steps.iter().any(|it| matches!(it, Step::Close(_, true)));
+        if closes && self.has(Level::EXPLICIT) && request.remarks.assumes == Assumption::Nothing {
+            request.remarks.assumes = Assumption::ClosingEndsCredit;
         }
         if request.level() > self.level.max(Level::BASE) {
             return Err(Failure::Refused(Refusal::NeedsUpgrade).into());
@@ -383,7 +391,23 @@ impl Desk {
 
     /// The request that left a record. A payment by nonce belongs to none.
     pub(super) async fn request_of(&self, of: &Recorded) -> Result<Option<Executed>, Failure> {
-        self.requests_of(std::slice::from_ref(of)).await.remove(0)
+        self.request_at(of.shard, of.place).await
+    }
+
+    /// The same for the record at a place.
+    pub(super) async fn request_at(
+        &self,
+        shard: ShardId,
+        place: Place,
+    ) -> Result<Option<Executed>, Failure> {
+        let remembered = self.tray().traced.as_ref().and_then(|it| it.request_at(shard, place));
+        if let Some(request) = remembered {
+            return Ok(request);
+        }
+        let query = Query::Requests { height: place.height, indexes: vec![place.index] };
+        let reply = self.ask(Target::Shard(shard), Request::Query(query)).await?;
+        let Reply::Requests(mut found) = reply else { unreachable!() };
+        Ok(found.remove(0))
     }
 
     /// The same for each of some records, side by side.

@@ -8,8 +8,8 @@
 //! that make room for it. A rebuild could otherwise put the refund before them, or undo them.
 
 use kedge_ledger::{
-    AccountId, Amount, Currency, Digest, Height, Leg, Order, OrderId, Record, Reference, ScopedKey,
-    Seen, ShardId, Step,
+    AccountId, Amount, Currency, Digest, EntryId, Height, Leg, Order, OrderId, Record, Reference,
+    ScopedKey, Seen, ShardId, Step,
 };
 use kedge_service::{Arrival, Effects, Recorded};
 
@@ -20,7 +20,7 @@ use super::{
     travel::{as_paid, debit_of},
 };
 use crate::{
-    Answer, Content, Failure, InvalidPayment, Kind, Status, Task, Transfer, WaitFor,
+    Answer, Content, Failure, InvalidPayment, Kind, Status, Task, Transfer, TransferId, WaitFor,
     kind::{pays_back, refund_key},
     likeness::Likeness,
     task::{Sighted, Work, request},
@@ -62,8 +62,8 @@ impl From<Unrefundable> for Failure {
 /// Names one leg of a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LegId {
-    /// Any of the transfer's legs.
-    pub transfer: OrderId,
+    /// The transfer, or any of its legs.
+    pub transfer: TransferId,
     /// The position of the one that is meant. Without it, that is the leg with this id, unless
     /// it is the first of several.
     pub position: Option<u8>,
@@ -76,6 +76,8 @@ pub struct FoundLeg {
     pub payment: kedge_ledger::Transfer,
     /// Its record on the payer's shard.
     pub debit: Recorded,
+    /// The record that took the nonce in the id by which it was found. An entry's may be on another shard.
+    pub named: Option<Recorded>,
     /// Why it cannot be refunded, wherever its money is.
     obstacle: Option<Unrefundable>,
     /// In an exchange, the debit of the other leg, which must have come back.
@@ -179,15 +181,18 @@ async fn list(desk: &Desk, leg: &FoundLeg) -> Result<Answer, Halt> {
     Ok(Answer::Refunds(Box::new(refunds)))
 }
 
-async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer, Halt> {
-    let recorded = desk.order(transfer).await?;
-    if let Record::Debited(_, key) = recorded.record {
-        let (debit, kind) = debit_of(&desk, (recorded, key), LegId { transfer, position }).await?;
-        let Record::Debited(payment, _) = debit.record else {
-            return Err(Failure::NotFound.into());
-        };
-        let obstacle = (kind == Some(Kind::Exchange)).then_some(Unrefundable::LegInExchange);
-        return Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, obstacle, counterpart: None })));
+async fn find(desk: Desk, id @ LegId { transfer, position }: LegId) -> Result<Answer, Halt> {
+    let recorded = match transfer {
+        TransferId::Nonce(order) => desk.order(order).await?,
+        TransferId::Entry(entry) => {
+            super::travel::ensure_reached(&desk, entry).await?;
+            return find_in_entry(&desk, (entry, None), id).await;
+        }
+        TransferId::Key(_) => return Err(Failure::from(Unrefundable::LegNotPaid).into()),
+    };
+    let named = Some(recorded);
+    if let Record::Debited(_, entry) = recorded.record {
+        return find_in_entry(&desk, (entry, named), id).await;
     }
     let request = desk.request_of(&recorded).await?;
     let is_by_nonce = request.is_none();
@@ -225,7 +230,22 @@ async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer,
     };
     let debit = Recorded { record, ..recorded };
     let counterpart = legs.into_iter().find(|&it| it != record && kind == Some(Kind::Exchange));
-    Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, obstacle, counterpart })))
+    Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, named, obstacle, counterpart })))
+}
+
+async fn find_in_entry(
+    desk: &Desk,
+    (entry, named): (EntryId, Option<Recorded>),
+    id: LegId,
+) -> Result<Answer, Halt> {
+    let (debit, kind) = debit_of(desk, (entry, named), id).await?;
+    let payment = match debit.record {
+        Record::Debited(payment, of) if of == entry => payment,
+        // A rebuild has given the leg's nonce to another.
+        _ => return Err(Failure::NotFound.into()),
+    };
+    let obstacle = (kind == Some(Kind::Exchange)).then_some(Unrefundable::LegInExchange);
+    Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, named, obstacle, counterpart: None })))
 }
 
 /// Whether a payment that belongs to no request gave back a hold that had expired.

@@ -1,6 +1,6 @@
 //! The quick way to final history, which procedures try before the ordinary questions.
 
-use kedge_ledger::{Height, Level, OrderId, Record, ScopedKey, ShardId, Ticket};
+use kedge_ledger::{Height, Level, OrderId, Place, Record, ScopedKey, ShardId, Ticket};
 use kedge_service::{Executed, Probe, Probes, Recorded, Reply, Request, Trace};
 
 use super::desk::{Desk, Halt};
@@ -74,9 +74,9 @@ impl Desk {
 pub(super) struct Traced(pub(super) Recorded, pub(super) Option<Box<Executed>>);
 
 impl Traced {
-    /// The request, if `record` is at the same place.
-    pub(super) fn request_of(&self, record: &Recorded) -> Option<Option<Executed>> {
-        let is_there = (self.0.shard, self.0.place) == (record.shard, record.place);
+    /// The request, if its record is at that place.
+    pub(super) fn request_at(&self, shard: ShardId, place: Place) -> Option<Option<Executed>> {
+        let is_there = (self.0.shard, self.0.place) == (shard, place);
         is_there.then(|| self.1.as_deref().cloned())
     }
 }

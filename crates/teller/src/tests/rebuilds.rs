@@ -72,7 +72,7 @@ fn a_payment_within_a_shard_is_not_refunded_if_a_rebuild_has_lost_it() {
             _ => honest(node, request),
         };
         let mut rig = Rig::new();
-        let id = LegId { transfer: transfer.id(), position: None };
+        let id = LegId { transfer: transfer.id().into(), position: None };
         let call = rig.call([Task::find_leg(id)], WaitFor::Acknowledged);
         rig.run(100, read, execute);
         let Answer::Leg(leg) = &rig.answers[&call][0] else { panic!("no leg was found") };
@@ -96,7 +96,7 @@ fn a_payment_that_was_found_before_a_rebuild_is_not_refunded_after_it() {
         Request::Bulk(Bulk::Watch { .. }) => progress(rebuilds, Vec::new()),
         _ => rebuilt(rebuilds, honest(node, request)),
     };
-    let (mut rig, id) = (Rig::new(), LegId { transfer: transfer.id(), position: None });
+    let (mut rig, id) = (Rig::new(), LegId { transfer: transfer.id().into(), position: None });
     let call = rig.call([Task::find_leg(id)], WaitFor::Acknowledged);
     rig.run(100, |node, it| read(0, node, it), execute);
     rig.call([pay(6, 1, 4, 5)], WaitFor::Final);

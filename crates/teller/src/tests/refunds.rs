@@ -104,7 +104,7 @@ fn refundable_if(read: impl Fn(NodeId, &Request) -> Reaction) -> u64 {
         rig.answers[&call][0].clone()
     };
     let transfer = OrderId { payer: account(2), nonce: Nonce(0) };
-    let found = answer(Task::find_leg(LegId { transfer, position: Some(0) }));
+    let found = answer(Task::find_leg(LegId { transfer: transfer.into(), position: Some(0) }));
     let Answer::Leg(leg) = found else { panic!("{found:?}") };
     let listed = answer(Task::read_refunds(*leg));
     let Answer::Refunds(refunds) = listed else { panic!("{listed:?}") };
@@ -146,8 +146,10 @@ fn a_refund_follows_one_that_is_not_final_only_to_the_same_committee() {
             _ => tell(Story::True, node, request),
         };
         let (mut rig, transfer) = (Rig::new(), OrderId { payer: account(2), nonce: Nonce(0) });
-        let call =
-            rig.call([Task::find_leg(LegId { transfer, position: None })], WaitFor::Acknowledged);
+        let call = rig.call(
+            [Task::find_leg(LegId { transfer: transfer.into(), position: None })],
+            WaitFor::Acknowledged,
+        );
         rig.run(100, read, execute);
         let Answer::Leg(leg) = &rig.answers[&call][0] else { panic!("no leg was found") };
         let refund = crate::Refund { leg: **leg, amount: None, reference: Reference::default() };
@@ -161,7 +163,8 @@ fn a_refund_follows_one_that_is_not_final_only_to_the_same_committee() {
 #[test]
 fn a_refund_finds_its_leg_while_reads_of_history_hang() {
     let mut rig = Rig::new();
-    let leg = |nonce| LegId { transfer: OrderId { payer: account(2), nonce }, position: None };
+    let leg =
+        |nonce| LegId { transfer: OrderId { payer: account(2), nonce }.into(), position: None };
     let read = |node, request: &Request| match request {
         Request::Order(id) if id.nonce > Nonce(0) => None,
         _ => tell(Story::True, node, request),
@@ -187,7 +190,8 @@ fn a_moved_payers_leg_is_found_at_a_former_home_that_takes_seconds_to_answer() {
         (_, Request::Query(Query::Taken(_))) => Some(Ok(Reply::Record(None))),
         _ => tell(Story::True, node, request),
     };
-    let leg = LegId { transfer: OrderId { payer: account(2), nonce: Nonce(0) }, position: None };
+    let leg =
+        LegId { transfer: OrderId { payer: account(2), nonce: Nonce(0) }.into(), position: None };
     let call = rig.call([Task::find_leg_to_refund(leg)], WaitFor::Acknowledged);
     rig.run(15_100, read, execute);
     assert!(matches!(rig.answers[&call][..], [Answer::Leg(_)]), "{:?}", rig.answers[&call]);
@@ -233,8 +237,10 @@ fn a_refund_counts_though_it_fits_only_because_an_earlier_one_has_since_come_bac
 /// A teller that has found the leg, and is asked to refund all that is left.
 fn refunding_all(read: impl Fn(NodeId, &Request) -> Reaction) -> Rig {
     let (mut rig, transfer) = (Rig::new(), OrderId { payer: account(2), nonce: Nonce(0) });
-    let call =
-        rig.call([Task::find_leg(LegId { transfer, position: Some(0) })], WaitFor::Acknowledged);
+    let call = rig.call(
+        [Task::find_leg(LegId { transfer: transfer.into(), position: Some(0) })],
+        WaitFor::Acknowledged,
+    );
     rig.run(100, read, execute);
     let Answer::Leg(leg) = &rig.answers[&call][0] else { panic!("no leg was found") };
     let refund = crate::Refund { leg: **leg, amount: None, reference: Reference::default() };
@@ -357,7 +363,8 @@ fn the_legs_of_many_refunds_are_found_with_one_question_to_each_of_two_members()
         let traces = all.iter().map(|&probe| trace(Story::True, node, probe));
         Some(Ok(Reply::Traces(Traces(traces.collect()))))
     };
-    let finds = (0..100).map(|_| Task::find_leg_to_refund(LegId { transfer, position: None }));
+    let finds = (0..100)
+        .map(|_| Task::find_leg_to_refund(LegId { transfer: transfer.into(), position: None }));
     let call = rig.call(finds, WaitFor::Acknowledged);
     rig.run(20, read, execute);
     assert!(rig.answers[&call].iter().all(|it| matches!(it, Answer::Leg(_))));
@@ -368,7 +375,9 @@ fn the_legs_of_many_refunds_are_found_with_one_question_to_each_of_two_members()
 /// The members of shard 0 tell of an entry of accounts 2 and 6 to account 4, which was decided in block 7.
 fn tell_of_an_entry(node: NodeId, request: &Request, how: Delivery, final_height: u64) -> Reaction {
     let legs = [testing::leg(2, 4, 100), testing::leg(6, 4, 5)];
-    let id = ScopedKey { scope: account(2), key: Key([7; 16]) };
+    let origin = kedge_ledger::Origin { shard: shard(0), height: Height(7), index: 1 };
+    let id =
+        kedge_ledger::EntryId { key: ScopedKey { scope: account(2), key: Key([7; 16]) }, origin };
     let transfers = legs.map(|leg| leg.with(Nonce(0)));
     let declined = StayEnd::Declined { step: 1, why: Decline::AboveMax };
     let end = if how == Delivery::Credited { StayEnd::Done } else { declined };
@@ -385,7 +394,7 @@ fn tell_of_an_entry(node: NodeId, request: &Request, how: Delivery, final_height
             Reply::Record(Some(Recorded { record, shard, place, time, anchored }))
         }
         Request::Query(Query::Requests { .. }) => {
-            let request = KeyedRequest::new(id, Kind::Entry.digest(&0), legs.map(Step::Pay));
+            let request = KeyedRequest::new(id.key, Kind::Entry.digest(&0), legs.map(Step::Pay));
             let (outcome, place, made) = (Outcome::Done { records: 5 }, at(6), None);
             let executed =
                 kedge_service::Executed { request, outcome, place, records, made, time, anchored };

@@ -84,7 +84,7 @@ class State:
             on_hand=self.on_hand + change,
             held=self.held - change * (family == "hold"),
             lent=self.lent + change * (family == "credit_line"),
-            limit=int(event["data"]["limit"]) if verb == "limited" else self.limit,
+            limit=int(event["data"]["limit"]) if verb == "limited" else self.limit * (verb != "closed"),
             is_frozen={"frozen": True, "unfrozen": False}.get(verb, self.is_frozen),
             is_closed={"closed": True, "reopened": False}.get(verb, self.is_closed),
             is_rekeyed=self.is_rekeyed or verb == "rekeyed",

@@ -40,8 +40,10 @@ impl Judge<'_> {
     /// The key of the request that left the record at this position of the feed.
     fn cause(&self, at: usize) -> Option<ScopedKey> {
         let end = |record| match record {
-            Record::Requested(Requested { id, outcome: Outcome::Done { records }, .. })
-            | Record::Stayed(Stay { id, records, .. }) => Some((id, records)),
+            Record::Requested(Requested { id, outcome: Outcome::Done { records }, .. }) => {
+                Some((id, records))
+            }
+            Record::Stayed(Stay { id, records, .. }) => Some((id.key, records)),
             _ => record.requested().map(|it| (it.id, 0)),
         };
         let mut later = self.shard.feed[at..].iter().enumerate();
@@ -100,7 +102,7 @@ impl Judge<'_> {
                     && matches!(it.outcome, Outcome::Declined { why, .. } if why == told)
             }
             (&Fact::RequestDeclined(scope, _, told), Record::Stayed(it)) => {
-                scope == it.id.scope
+                scope == it.id.key.scope
                     && matches!(it.end, StayEnd::Declined { why, .. } if why == told)
             }
             (&Fact::KeyCancelled(scope), Record::Requested(it)) => {
@@ -109,6 +111,7 @@ impl Judge<'_> {
             (&Fact::Opened(told, currency), Record::Opened(it) | Record::OpenedIn(it, _)) => {
                 (told, currency) == (it, record.currency())
             }
+            (Fact::SetOut, Record::Stayed(it)) => it.arrival.is_none(),
             (&Fact::Changed(id, _), _) => record == Record::Changed(id),
             (&Fact::Issued(id, currency), _) => record == Record::Issued(id, currency),
             _ => false,
@@ -125,7 +128,11 @@ impl Judge<'_> {
             }
             Record::Noted(_)
             | Record::Cancelled(_)
-            | Record::Stayed(Stay { end: StayEnd::Onward(_) | StayEnd::Done, .. })
+            | Record::Stayed(Stay {
+                arrival: Some(_),
+                end: StayEnd::Onward(_) | StayEnd::Done,
+                ..
+            })
             | Record::Resolved(_, Delivery::Returned(_) | Delivery::Forwarded(_))
             | Record::HandedOver(..)
             | Record::Adopted(..)

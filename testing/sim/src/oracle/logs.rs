@@ -256,7 +256,7 @@ fn causes_of(record: &Record) -> Vec<Item> {
         Record::HandedOver(it, _) => vec![Item::Move(it.bucket, it.epoch)],
         Record::Noted(Note::Expired(hold)) => vec![Item::Changing(hold.payer)],
         Record::Noted(Note::PaidNothing) => vec![Item::Computation],
-        Record::Debited(_, id) | Record::Stayed(Stay { id, .. }) => vec![Item::Key(id)],
+        Record::Debited(_, id) | Record::Stayed(Stay { id, .. }) => vec![Item::Key(id.key)],
         Record::Resolved(..) | Record::Noted(Note::Step(_) | Note::Passport(_)) => {
             vec![Item::Travel]
         }
@@ -357,7 +357,7 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
             let ticket = |sequence| Ticket { source, destination, sequence: Sequence(sequence) };
             let receipts = (bundle.claim.first.0..bundle.claim.end().0).map(ticket);
             let entries =
-                bundle.claim.entries.iter().map(|(_, it)| [Item::Key(it.id), Item::Travel]);
+                bundle.claim.entries.iter().map(|(_, it)| [Item::Key(it.id.key), Item::Travel]);
             receipts.map(Item::Receipt).chain(entries.flatten()).collect()
         }
     }

@@ -149,7 +149,8 @@ impl Judge<'_> {
             let at = self.shard.instant_of(it.place);
             if let Record::Stayed(stay) = self.shard.feed.get(at)?.record {
                 let own = self.shard.feed[at - usize::from(stay.records)..=at].iter();
-                let is_true = it.request.id == stay.id && own.map(|it| &it.record).eq(&it.records);
+                let is_true =
+                    it.request.id == stay.id.key && own.map(|it| &it.record).eq(&it.records);
                 return is_true.then_some(at + 1);
             }
             let truth = self.shard.feed.get(at)?.record.requested()?;

@@ -246,7 +246,7 @@ fn a_dealers_debit_has_the_reference_and_metadata_of_its_exchange() -> Check {
 
     // The dealer is its own lane, so the batch takes the first nonce.
     let debit = kedge_ledger::OrderId { payer: issuer(), nonce: dealer.account.nonce.next() };
-    let find = Task::find_leg(kedge_teller::LegId { transfer: debit, position: None });
+    let find = Task::find_leg(kedge_teller::LegId { transfer: debit.into(), position: None });
     let Answer::Leg(found) = run.chore(find, MAX_TIMEOUT)? else { panic!() };
     let read = Task::read_record(found.debit);
     let Answer::Transfer(debit) = run.chore(read, MAX_TIMEOUT)? else { panic!() };

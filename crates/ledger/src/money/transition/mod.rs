@@ -236,7 +236,7 @@ impl OpenBlock {
     }
 
     /// Forgets the pieces and records so far, for a caller who wants only the accounts and the
-    /// books. The block can then never be sealed.
+    /// books. The block can then never be sealed, and its later entries have wrong [origins](crate::Origin).
     pub fn forget_lists(&mut self) {
         self.pieces.clear();
         self.records.clear();

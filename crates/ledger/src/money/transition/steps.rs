@@ -48,7 +48,10 @@ impl<A: PriorState> Execution<'_, A> {
                 self.change(running, id, rights.freeze, |it| it.terms.is_frozen = is_frozen)
             }
             Step::Close(id, is_closed) => {
-                self.change(running, id, rights.freeze, |it| it.terms.is_closed = is_closed)
+                let assumes = running.assumes;
+                self.change(running, id, rights.freeze, |it| {
+                    close(&mut it.terms, is_closed, assumes)
+                })
             }
             Step::Compute { leg, measure, less } => self.pay_computed(running, leg, measure, less),
             Step::Check { account, at_least, at_most } => {
@@ -270,6 +273,14 @@ impl<A: PriorState> Execution<'_, A> {
         let account = self.slot(id).after();
         running.saved.push((id, account));
         account
+    }
+}
+
+/// Nobody could repay what a closed account went on to draw.
+fn close(terms: &mut Terms, is_closed: bool, assumes: Assumption) {
+    terms.is_closed = is_closed;
+    if is_closed && assumes == Assumption::ClosingEndsCredit {
+        terms.role = terms.role.without_limit();
     }
 }
 

@@ -10,9 +10,9 @@ use super::{
     steps::require,
 };
 use crate::{
-    AccountId, Amount, DEFAULT_TRAVEL_US, Decline, Delivery, KeyedRequest, Leg, MAX_VISITS, Note,
-    Outcome, Passport, Receipt, Record, Rights, ShardId, Stay, StayEnd, Step, StepState, Ticket,
-    Timestamp, Transfer, TravellingEntry, Unused,
+    AccountId, Amount, DEFAULT_TRAVEL_US, Decline, Delivery, EntryId, KeyedRequest, Leg,
+    MAX_VISITS, Note, Origin, Outcome, Passport, Receipt, Record, Rights, ShardId, Stay, StayEnd,
+    Step, StepState, Ticket, Timestamp, Transfer, TravellingEntry, Unused,
 };
 
 /// The position of the step that failed, and why.
@@ -35,12 +35,14 @@ impl<A: PriorState> Execution<'_, A> {
         let is_binding = request.binds();
         let by_default = Timestamp(running.time.0.saturating_add(DEFAULT_TRAVEL_US));
         let deadline = request.deadline.or(is_binding.then_some(by_default));
+        let (known, books) = (self.block.records.len(), &self.block.books);
+        let origin = Origin { shard: books.shard, height: books.height, index: known as u32 };
         let mut entry = TravellingEntry {
-            id: request.id,
+            id: EntryId { key: request.id, origin },
             passport: Passport { signer: running.signer, deadline, is_binding },
             steps: request.steps.iter().copied().map(StepState::Pending).collect(),
         };
-        let (known, balances) = (self.block.records.len(), self.block.books.balances);
+        let balances = books.balances;
         match self.visit(running, &mut entry, true) {
             Ok(None) => entry.steps.iter().for_each(|&state| self.record_in_place(state)),
             Ok(next) => self.record_stay(&entry, (None, 0), next),
@@ -56,7 +58,7 @@ impl<A: PriorState> Execution<'_, A> {
     /// would leave a request's key unused declines it.
     pub(super) fn arrive(&mut self, came: &TravellingEntry, ticket: Ticket, time: Timestamp) {
         let mut running =
-            Running::new(came.passport.signer, Rights::default(), time, came.id.scope);
+            Running::new(came.passport.signer, Rights::default(), time, came.id.key.scope);
         let (known, balances) = (self.block.records.len(), self.block.books.balances);
         let (mut entry, first_pending) = (came.clone(), came.steps.len() - came.pending().count());
         let result = match came.passport.deadline.is_some_and(|deadline| time > deadline) {

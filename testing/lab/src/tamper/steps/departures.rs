@@ -108,7 +108,7 @@ struct StayRecords<'a> {
 }
 
 fn take_other_key(forger: Forger) -> Option<Forgery> {
-    forger.misdispatch(|it| it.stay.id.key = Key([3; 16]))
+    forger.misdispatch(|it| it.stay.id.key.key = Key([3; 16]))
 }
 
 fn add_unsigned_step(forger: Forger) -> Option<Forgery> {

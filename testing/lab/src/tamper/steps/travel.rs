@@ -1,9 +1,9 @@
 //! Lies about entries that arrive from another shard, and about the terms that they meet.
 
 use kedge_ledger::{
-    AccountId, Amount, BUCKETS, Bundle, Delivery, Evidence, Header, Input, Key, Leg, Nonce, Note,
-    Passport, Piece, Record, Role, ScopedKey, Stay, StayEnd, Step, StepState, Timestamp,
-    TravellingEntry,
+    AccountId, Amount, BUCKETS, Bundle, Delivery, Evidence, Header, Input, Leg, Nonce, Note,
+    Passport, Piece, Record, Role, Stay, StayEnd, Step, StepState, Timestamp, TravellingEntry,
+    testing::entry_id,
 };
 
 use super::{Forger, Forgery, Kind, OFFICER, Stage, beside, rejected, stranger};
@@ -23,7 +23,7 @@ pub(in crate::tamper) const KINDS: &[Kind] = &[
         it.misread(|entry| entry.passport.deadline = Some(Timestamp(0)))
     }),
     Kind::crooked("travel/with another step", |it| {
-        it.misread(|entry| entry.steps[1] = StepState::Pending(check_for_debt(entry.id.scope)))
+        it.misread(|entry| entry.steps[1] = StepState::Pending(check_for_debt(entry.id.key.scope)))
     }),
     Kind::crooked("travel/that no shard has sent", take_uncertified),
     Kind::crooked("travel/sent on with more money", |it| {
@@ -86,7 +86,7 @@ impl Forger<'_> {
         let far = self.far_account()?;
         let carried = Leg { payer: far, amount: Amount(1), ..stage.leg }.with(Nonce(0));
         Some(TravellingEntry {
-            id: ScopedKey { scope: far, key: Key([1; 16]) },
+            id: entry_id(far.get(), "traveller"),
             passport: Passport { signer: stage.key.public(), deadline: None, is_binding: false },
             steps: vec![StepState::Debited(carried), StepState::Pending(Step::Pay(stage.leg))],
         })
@@ -103,7 +103,7 @@ impl Forger<'_> {
     /// Genuine evidence of `entry`, as the next receipt from the shard of its key.
     fn ship(&self, entry: TravellingEntry) -> Evidence<Bundle> {
         let books = &self.vault.books;
-        let source = books.map.shard_of(entry.id.scope);
+        let source = books.map.shard_of(entry.id.key.scope);
         let empty = Bundle::new(books.shard, books.channel(source).received.count, Vec::new());
         let claim = Bundle { entries: vec![(0, entry)], ..empty };
         let outbox = list(std::slice::from_ref(&claim));
@@ -138,7 +138,9 @@ impl Forger<'_> {
     /// Runs an entry that goes on to another shard, and sends it there with this `change`.
     fn missend(mut self, change: fn(&mut Note)) -> Option<Forgery> {
         let (stage, mut entry) = self.welcome_traveller()?;
-        entry.steps.push(StepState::Pending(Step::Pay(Leg { payer: entry.id.scope, ..stage.leg })));
+        entry
+            .steps
+            .push(StepState::Pending(Step::Pay(Leg { payer: entry.id.key.scope, ..stage.leg })));
         let known = self.records.len();
         matches!(self.take_in(entry)?, StayEnd::Onward(_)).then_some(())?;
         for record in &mut self.records[known..] {
@@ -179,7 +181,7 @@ fn debit_unwilling(mut forger: Forger) -> Option<Forgery> {
 
 fn take_uncertified(mut forger: Forger) -> Option<Forgery> {
     let (_, done) = forger.welcome_traveller()?;
-    let other = TravellingEntry { id: ScopedKey { key: Key([2; 16]), ..done.id }, ..done.clone() };
+    let other = TravellingEntry { id: entry_id(done.id.key.scope.get(), "other"), ..done.clone() };
     let mut shown = forger.ship(other);
     shown.claim.entries[0].1 = done.clone();
     forger.do_and_show(done, shown)

@@ -160,7 +160,9 @@ impl Story {
         let Some(TransferId::Nonce(transfer)) = self.told(sale).last().map(|it| it.id) else {
             return Ok(None);
         };
-        let found = self.run.chore(Task::find_leg(LegId { transfer, position: None }), PAUSE)?;
+        let found = self
+            .run
+            .chore(Task::find_leg(LegId { transfer: transfer.into(), position: None }), PAUSE)?;
         Ok(if let Answer::Leg(leg) = found { Some(*leg) } else { None })
     }
 

@@ -75,7 +75,11 @@ fn under_every_trouble(tell: impl Fn(&mut Story) -> Check + Sync) {
 
 impl Story {
     fn begin(trouble: (Trouble, Duration)) -> Check<Self> {
-        let mut run = Run::rebuildable(Plan { market: true, ..Plan::quiet(2) }.with_store(1000))?;
+        Self::under(Plan::quiet(2), trouble)
+    }
+
+    fn under(plan: Plan, trouble: (Trouble, Duration)) -> Check<Self> {
+        let mut run = Run::rebuildable(Plan { market: true, ..plan }.with_store(1000))?;
         run.operator.begin(run.world.now, Growth::Debts);
         run.calm()?;
         run.market_storm(8, Duration::ZERO)?;
@@ -128,6 +132,23 @@ impl Story {
         Ok(last)
     }
 
+    /// Makes more blocks than a window of one hour counts at an interval of ten seconds. It then restarts
+    /// every node with that interval, two hours later.
+    fn let_keys_lapse(&mut self) -> Check {
+        for number in 0..400u16 {
+            let id = ScopedKey { scope: self.cast.ann, key: Key::of(&number.to_le_bytes()) };
+            self.run.outcome_of(&Task::cancel(id))?;
+        }
+        let run = &mut self.run;
+        run.cut_power(&run.world.nodes())?;
+        run.world.settings.block.interval_ms = 10_000;
+        for node in run.world.nodes() {
+            run.world.machine(node).clock.advance_wall(Duration::from_hours(2));
+            run.world.start(node)?;
+        }
+        run.run_for(Duration::from_secs(20))
+    }
+
     fn key(&self, key: u8) -> ScopedKey {
         ScopedKey { scope: self.cast.ann, key: Key([key; 16]) }
     }
@@ -152,11 +173,12 @@ fn an_entry_pays_each_leg_once_and_each_leg_is_refunded_no_further_than_it_goes(
         assert_eq!(story.run.outcome_of(&Task::cancel(story.key(1)))?.status, Status::Credited);
 
         let ids = Vec::from_iter(made.content.as_ref().unwrap().ids_of_legs());
-        let whole = LegId { transfer: ids[0], position: None };
+        let whole = LegId { transfer: ids[0].into(), position: None };
         assert_eq!(story.refund(whole, 1)?, Answer::Failed(Failure::WhichLeg));
-        for (leg, amount) in
-            [(LegId { position: Some(0), ..whole }, 10), (LegId { transfer: ids[1], ..whole }, 3)]
-        {
+        for (leg, amount) in [
+            (LegId { position: Some(0), ..whole }, 10),
+            (LegId { transfer: ids[1].into(), ..whole }, 3),
+        ] {
             assert!(matches!(story.refund(leg, amount - 1)?, Answer::Transfer(_)));
             assert_eq!(
                 story.refund(leg, 2)?,
@@ -212,7 +234,8 @@ fn whatever_stops_a_later_bucket_gives_every_payer_its_money_back() {
             );
 
             let TransferId::Nonce(transfer) = declined.id else { panic!("{declined:?}") };
-            let refused = story.refund(LegId { transfer, position: Some(0) }, 1)?;
+            let refused =
+                story.refund(LegId { transfer: transfer.into(), position: Some(0) }, 1)?;
             assert_eq!(refused, Answer::Failed(Unrefundable::LegNotPaid.into()));
             Ok(())
         });
@@ -331,7 +354,7 @@ fn a_forced_refund_passes_a_freeze_and_an_empty_account_and_counts_against_its_l
         story.update(ann, Change { is_frozen: Some(true), ..Change::default() })?;
 
         let TransferId::Nonce(transfer) = sale.id else { panic!("{sale:?}") };
-        let id = LegId { transfer, position: None };
+        let id = LegId { transfer: transfer.into(), position: None };
         let Answer::Leg(leg) = story.run.chore(Task::find_leg(id), MAX_TIMEOUT)? else { panic!() };
         let refund = Refund { leg: *leg, amount: Some(Amount(7)), reference: Reference::default() };
         let back = story.through_trouble(&Task::refund(refund, keyed(1)).unwrap().forced(true))?;
@@ -361,4 +384,38 @@ fn a_conversion_repays_its_lender_once() {
         assert_eq!(story.changes()?, [-has - 8, has + 8, 0, 0]);
         Ok(())
     });
+}
+
+#[test]
+fn an_entry_is_read_and_refunded_by_its_id_after_its_key_has_been_used_again() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.block.key_window_hours = 1;
+    let mut story = Story::under(plan, (Trouble::None, Duration::ZERO))?;
+    let Cast { ann, sponsor, fees, .. } = story.cast;
+    let check = Instruction::Check { account: ann, at_least: None, at_most: None };
+    let fee =
+        |story: &Story, amount| story.run.entry(1, vec![check.clone(), pay(sponsor, fees, amount)]);
+    let first = story.run.outcome_of(&fee(&story, 3))?;
+    story.let_keys_lapse()?;
+    let second = story.run.outcome_of(&fee(&story, 5))?;
+    assert!(!second.replayed && second.id != first.id, "{first:?}, {second:?}");
+
+    for (made, amount) in [(first, 3), (second, 5)] {
+        let TransferId::Entry(id) = made.id else { panic!("{made:?}") };
+        assert_eq!(made.id.to_string().parse(), Ok(made.id));
+        let read = story.run.chore(Task::trace_named_entry(id), MAX_TIMEOUT)?;
+        let Answer::Traced(read) = read else { panic!("{read:?}") };
+        assert_eq!(
+            (read.1.id, read.1.status, amounts(&read.1)),
+            (made.id, Status::Credited, vec![amount])
+        );
+
+        let own = made.content.as_ref().unwrap().ids_of_legs().next().unwrap();
+        let [by_leg, by_entry] =
+            [own.into(), made.id].map(|transfer| LegId { transfer, position: None });
+        assert!(matches!(story.refund(by_leg, 1)?, Answer::Transfer(_)));
+        let rest = Answer::Failed(Failure::ExceedsRefundable(Amount(amount - 1)));
+        assert_eq!(story.refund(by_entry, amount)?, rest);
+    }
+    Ok(())
 }

@@ -39,7 +39,7 @@ impl Market {
                 Some((request.steps.is_empty(), it.record.requested()?.outcome))
             });
             let has_travelled =
-                records.iter().any(|it| matches!(it, Record::Stayed(it) if it.id == id));
+                records.iter().any(|it| matches!(it, Record::Stayed(it) if it.id.key == id));
             if has_travelled {
                 let decision = decision_of((id, &used[&id].0.steps), records, &mut legs)?;
                 let is_declined = matches!(decision, Outcome::Declined { .. });
@@ -210,7 +210,7 @@ fn decision_of(
     legs: &mut Legs,
 ) -> Check<Outcome> {
     let decisions = Vec::from_iter(records.iter().filter_map(|record| match *record {
-        Record::Stayed(Stay { id: of, end, .. }) if of == id => match end {
+        Record::Stayed(Stay { id: of, end, .. }) if of.key == id => match end {
             StayEnd::Onward(_) => None,
             StayEnd::Done => Some(Outcome::Done { records: 0 }),
             StayEnd::Declined { step, why } => Some(Outcome::Declined { step, why }),

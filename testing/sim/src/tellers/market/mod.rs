@@ -188,7 +188,8 @@ impl Market {
         }
         if let (TransferId::Nonce(transfer), true) = (made.id, self.dice.percent(70)) {
             let position = Some(self.dice.index(made.legs.len()) as u8);
-            self.due.push((world.now, Errand::FindLeg(LegId { transfer, position })));
+            self.due
+                .push((world.now, Errand::FindLeg(LegId { transfer: transfer.into(), position })));
         }
     }
 }
