@@ -61,8 +61,13 @@ impl<'a> Paid<'a> {
         self.sent.insert(transfer.nonce, (transfer, payout.line));
     }
 
-    pub(super) fn is_expected(&self, transfer: &Transfer) -> bool {
-        self.sent.get(&transfer.nonce).is_some_and(|(it, _)| it == transfer)
+    /// Whether it matters which run has made `transfer`, and that is not known. A file with no name asks
+    /// only about its own references, and not about what it has paid itself, from the nonce `start` on.
+    pub(super) fn needs_run(&self, transfer: &Transfer, start: Nonce) -> bool {
+        match self.args.run {
+            Some(_) => self.sent.get(&transfer.nonce).is_none_or(|(it, _)| it != transfer),
+            None => transfer.nonce < start && self.exact.contains_key(&transfer.reference.0),
+        }
     }
 
     /// Notes a transfer that has taken the payer's money, and the `run` that its request names.
@@ -72,6 +77,8 @@ impl<'a> Paid<'a> {
         }
         let Args { run: own, after, .. } = self.args;
         let named = own.iter().chain(after).find(|it| it.reference == transfer.reference);
+        // With no name, a line can have a reference that only looks like a run's.
+        let is_sure = own.is_some() || run.is_some();
         let run = run.or_else(|| named.cloned()).or_else(|| Run::in_reference(&transfer.reference));
         if run.is_some() && run == *own {
             return self.run.add((transfer, recorded), None);
@@ -80,7 +87,7 @@ impl<'a> Paid<'a> {
             self.strays.note_run(run, transfer.nonce, after.contains(run));
         }
         if self.add_as(transfer.reference, (transfer, recorded)) {
-            self.other_runs.extend(run.filter(|_| own.is_some()).map(|it| (transfer.nonce, it)));
+            self.other_runs.extend(run.filter(|_| is_sure).map(|it| (transfer.nonce, it)));
         } else if run.as_ref().is_none_or(|it| !after.contains(it)) {
             self.strays.add(transfer, run);
         }
@@ -150,13 +157,39 @@ impl<'a> Paid<'a> {
     /// Takes account of all that has been noted. It must come before any question.
     pub(super) fn settle(&mut self, payouts: &[&Payout]) {
         let mut run = std::mem::take(&mut self.run);
-        run.settle(payouts, |it| matches!(self.find_by_reference(it), Ok(Some(_))));
+        let is_outside_runs = |(it, _): Payment| !self.other_runs.contains_key(&it.nonce);
+        run.settle(payouts, |it| {
+            self.find_by_reference(it).ok().flatten().is_some_and(is_outside_runs)
+        });
         self.run = run;
     }
 
     /// The transfer that has paid `payout`, and its record. Fails if its reference has been paid differently.
     pub(super) fn find(&self, payout: &Payout) -> Result<Option<Payment>> {
-        self.run.find(payout).map_or_else(|| self.find_by_reference(payout), |it| Ok(Some(it)))
+        if let Some(payment) = self.run.find(payout) {
+            return Ok(Some(payment));
+        }
+        let references = [payout.strict_reference, payout.request.reference];
+        let lists = references.iter().filter_map(|it| self.exact.get(&it.0));
+        let mut all = lists.flat_map(|(_, all)| all).rev();
+        if let Some((id, run)) =
+            all.find_map(|(it, _)| Some((it.id(), self.other_runs.get(&it.nonce)?)))
+        {
+            bail!(
+                "{id} has paid this reference in the run `{run}`. If this is that file, give --run that \
+                 name. Otherwise take the line out, or if it is due again, add --reuse-references"
+            );
+        }
+        let Some((paid, recorded)) = self.find_by_reference(payout)? else { return Ok(None) };
+        let id = paid.id();
+        // A capture is no earlier file's line, so it can only be this one.
+        ensure!(
+            !self.strays.is_cleared(paid.nonce) || self.captured.contains_key(&paid.nonce),
+            "{id} has paid this reference, though you have confirmed that the file repeats no order \
+             so early. If that was this line, take it out. If it is due again, add \
+             --reuse-references, with a --run of its own"
+        );
+        Ok(Some((paid, recorded)))
     }
 
     /// Fails if a line that was not found may have been paid all the same, by what has happened since the
@@ -187,12 +220,6 @@ impl<'a> Paid<'a> {
             return Ok(None);
         };
         let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);
-        if let Some(run) = self.other_runs.get(&paid.nonce) {
-            bail!(
-                "{id} has paid this reference in the run `{run}`. If this is that file, give --run that \
-                 name. Otherwise take the line out, or if it is due again, add --reuse-references"
-            );
-        }
         ensure!(pays(paid, payout), "{id} has paid this reference, as {amount} to {payee}");
         ensure!(
             is_free(paid),

@@ -57,24 +57,25 @@ pub(super) async fn ensure_no_other_payer(
 
     // The newest payment of a payer comes first, so that one confirmation covers them all.
     let found = BTreeMap::from_iter(found.into_iter().map(|it| (it.id(), it)));
-    let judge =
-        async |paid| anyhow::Ok(may_be_of_file(connection, options, paid).await?.then_some(paid));
+    let judge = async |paid: Transfer| {
+        let is_exact = lines[&paid.payee].iter().any(|it| it.reference == paid.reference);
+        anyhow::Ok(may_be_of_file(connection, options, paid, is_exact).await?.map(|it| (paid, it)))
+    };
     let judged = stream::iter(found.into_values().rev()).map(judge).buffered(STATEMENTS_AT_ONCE);
-    let Some(paid) = std::pin::pin!(judged.try_filter_map(async |it| Ok(it))).try_next().await?
+    let Some((paid, origin)) =
+        std::pin::pin!(judged.try_filter_map(async |it| Ok(it))).try_next().await?
     else {
         return Ok(());
     };
-    let (payer, next, run) = (paid.payer, paid.nonce.next(), options.args.run.as_ref());
-    let advice = match run {
-        Some(_) => format!(
-            "If that was another file of the same name, add --after-checking={payer}/{next}"
-        ),
+    let (payer, next) = (paid.payer, paid.nonce.next());
+    let advice = match options.args.run {
+        Some(_) => format!("If that was no line of this file, add --after-checking={payer}/{next}"),
         None => "If this is a new file, give it a name with --run NAME".into(),
     };
     bail!(
         "nothing was sent: {}, and account {payer} is no payer of this file. If a paid line's payer \
          has been changed, put it back. {advice}",
-        describe(&paid, run)
+        describe(&paid, options.args.run.as_ref().filter(|_| origin == Origin::ThisRun))
     )
 }
 
@@ -100,27 +101,39 @@ async fn newest_credits(client: &Client, payee: AccountId, limit: usize) -> Resu
     Ok(credits.filter(|it| it.payee == payee).collect())
 }
 
-/// Runs' names are their owners' own, so another owner's payment is of another file.
+#[derive(PartialEq)]
+enum Origin {
+    ThisRun,
+    /// No run is known to have made it.
+    Unnamed,
+}
+
+/// Where `paid` comes from, if that may be this file. Outside any run, a named file's payment `is_exact`: it
+/// has a line's very reference. Runs' names are their owners' own, so another owner's payment is of another file.
 async fn may_be_of_file(
     connection: &Connection,
     options: &Options<'_>,
     paid: Transfer,
-) -> Result<bool> {
+    is_exact: bool,
+) -> Result<Option<Origin>> {
     let (client, args) = (&connection.client, options.args);
     let key = connection.key(paid.payer, options.key)?.public();
     let account = client.account(paid.payer).await?.filter(|it| it.owner == key);
     if account.is_none_or(|it| paid.nonce < args.checked_below(paid.payer, it.nonce)) {
-        return Ok(false);
+        return Ok(None);
     }
-    let Some(run) = args.run.as_ref().filter(|it| it.reference != paid.reference) else {
-        return Ok(true);
-    };
+    let Some(run) = &args.run else { return Ok(Some(Origin::Unnamed)) };
+    if run.reference == paid.reference {
+        return Ok(Some(Origin::ThisRun));
+    }
     let found = match client.order(paid.id()).await {
         Ok(Some(debit)) => run_of(client, &debit).await,
         other => other.map(|_| None),
     };
     match found {
-        Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => Ok(false),
-        found => Ok(found?.as_ref() == Some(run)),
+        Ok(None) | Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {
+            Ok(is_exact.then_some(Origin::Unnamed))
+        }
+        found => Ok((found?.as_ref() == Some(run)).then_some(Origin::ThisRun)),
     }
 }

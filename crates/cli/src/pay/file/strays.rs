@@ -71,6 +71,11 @@ impl Strays {
         }
     }
 
+    /// Whether the user has confirmed that the file does not repeat this order.
+    pub(super) fn is_cleared(&self, nonce: Nonce) -> bool {
+        nonce < self.cleared_below
+    }
+
     pub(super) fn add(&mut self, transfer: Transfer, run: Option<Run>) {
         let may_be_line =
             transfer.reference != Reference::default() && transfer.payee != transfer.payer;

@@ -130,6 +130,42 @@ fn next_months_file_is_paid_once_it_names_the_run_before_it() {
     assert_eq!([11, 12, 13].map(|it| balance(&dev, it) - BALANCE), [20, 24, 28]);
 }
 
+#[test]
+fn next_months_file_is_not_called_paid_for_having_last_months_references() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let staff = |payer, flags| {
+        table(&dev, &format!("{payer};1{payer};5;417\n{payer};2{payer};6;418"), flags)
+    };
+    succeed(&mut staff(1, ""));
+    refuse(&mut staff(1, "--run feb --after-checking=1/2"), "you have confirmed");
+    refuse(&mut staff(1, "--after-checking=1/2"), "you have confirmed");
+    succeed(&mut staff(1, "--run feb --after-checking=1/2 --reuse-references"));
+    for flags in ["", "--run mar", "--run mar --after feb"] {
+        refuse(&mut staff(1, flags), "has paid this reference in the run `feb`");
+    }
+
+    succeed(&mut staff(2, "--run jan"));
+    refuse(&mut staff(2, ""), "has paid this reference in the run `jan`");
+
+    succeed(&mut staff(3, ""));
+    succeed(&mut table(&dev, "3;4;7;bonus", "--run bonus"));
+    refuse(&mut staff(3, "--run feb --after bonus"), "you have confirmed");
+    assert_eq!([11, 12, 13].map(|it| balance(&dev, it) - BALANCE), [10, 5, 5]);
+}
+
+/// 4a168be5 paid a run's texts outside any run, as a file with no name does.
+#[test]
+fn a_line_that_was_paid_outside_any_run_is_not_paid_again_by_another_payer() {
+    let dev = Dev::start(&["--shards", "1"]);
+    succeed(&mut table(&dev, "1;11;5;inv-a\n2;12;6;inv-b", ""));
+    let edited = |flags| table(&dev, "3;11;5;inv-a\n2;12;6;inv-b", flags);
+    refuse(&mut edited("--run jan"), "as `inv-a`, and account 1 is no payer of this file");
+    assert_eq!(balance(&dev, 11), BALANCE + 5);
+
+    succeed(&mut edited("--run jan --after-checking=1/1"));
+    assert_eq!([11, 12].map(|it| balance(&dev, it) - BALANCE), [10, 6]);
+}
+
 /// 4a168be5 paid a run's values under the run's own reference, and its texts as if there were no run.
 #[test]
 fn what_an_earlier_build_paid_in_a_run_is_known_as_paid() {
