@@ -823,6 +823,7 @@ These were found in that release, or in the work that followed it. Each file say
 - [YC3. A whole backup lacked an entry that was acknowledged before it began](yc3-a-backup-lacked-an-acknowledged-entry.md)
 - [YC4. After a partial restore, a new customer's entry paid its sponsor's leg twice](yc4-a-new-customers-entry-paid-twice.md)
 - [YC5. An export lacked ceilings, opt-ins and the right to make money](yc5-an-export-lacked-terms.md)
+- [YE1 to YE3. A key got another call's outcome](ye1-a-key-got-another-calls-outcome.md)
 - [ZC1. Silence made a main member healthy without its deposits](zc1-silence-made-a-main-member-healthy.md)
 - [ZC2, ZW1, ZW2. Repeats kept slow links full after their cause had gone](zc2-zw1-zw2-repeats-flooded-slow-links.md)
 - [ZE1, ZF1. A final `returned` became `credited` after a rebuild, and the other way round](ze1-zf1-a-final-outcome-changed.md)

@@ -21,7 +21,7 @@ The notices must be final before the call is signed. Otherwise a rebuild of the 
 
 A first design kept a list of notices for each key. A shop that settles every customer under `settle-2027-01-31` would have made that list as long as its books. So there are two at most: the first call's parties, and "several". With the second, a cancellation is refused until it names the `hold`.
 
-A payer never gets a payee's outcome. It may have meant a payment of its own with the same key, and would take that for made. It gets 409.
+A payer never gets a payee's outcome. It may have meant a payment of its own with the same key, and would take that for made. It gets 409. At first a payee did get it without naming the hold, which was [the same mistake](../bugs/ye1-a-key-got-another-calls-outcome.md).
 
 The field is `hold` and not `by`, because the hold proves who its payee is. With `by`, any token could have left cancellations in a stranger's account.
 

@@ -36,12 +36,25 @@ def test_a_payees_paid_key_is_never_called_cancelled(ledger: Ledger, books: Book
 
     for key in ("round", "rest"):
         for verb in ("read", "cancel", "read"):
-            assert ask(own, verb, shop, key) == ask(own, verb, shop, key, hold=hold) == CREDITED
+            assert ask(own, verb, shop, key, hold=hold) == CREDITED
+            assert ask(own, verb, shop, key) == AMBIGUOUS
         assert ask(books, "read", ann, key) == (404, "not_found")
-        assert ask(books, "cancel", ann, key) == ask(books, "read", ann, key) == AMBIGUOUS
-        assert ask(books, "cancel", ann, key, hold=hold) == CANCELLED
+        for verb in ("cancel", "read"):
+            assert ask(books, verb, ann, key, hold=hold) == ask(books, verb, ann, key) == AMBIGUOUS
     assert capture(own, hold, shop, "round") == CREDITED
     assert books.balances(ann, shop) == [50, 50]
+
+
+def test_an_unsent_refund_never_gets_the_outcome_of_a_capture_with_its_key(books: Books) -> None:
+    ann, shop = books.new(100), books.new()
+    hold = books.place(ann, shop, 50)
+    assert capture(books, hold, shop, "paid") == CREDITED
+    assert ask(books, "read", shop, "paid") == ask(books, "cancel", shop, "paid") == AMBIGUOUS
+
+    # The capture is called off, but a refund could still use the shop's own key.
+    assert ask(books, "cancel", shop, "off", hold=hold) == CANCELLED
+    assert capture(books, hold, shop, "off") == TOO_LATE
+    assert ask(books, "read", shop, "off") == (404, "not_found")
 
 
 def test_a_payees_cancelled_key_pays_nobody(books: Books) -> None:
@@ -62,7 +75,7 @@ def test_a_capture_and_its_cancellation_never_both_win(books: Books) -> None:
         key = str(uuid.uuid4())
         paying = racers.submit(capture, books, hold, shop, key)
         said = (ask(books, "cancel", account, key), paying.result())
-        assert said in [(CANCELLED, TOO_LATE), (CREDITED, CREDITED), (AMBIGUOUS, CREDITED)]
+        assert said in [(CANCELLED, TOO_LATE), (AMBIGUOUS, CREDITED)]
         return said[1] == CREDITED
 
     with ThreadPoolExecutor(4) as racers, ThreadPoolExecutor(4) as pool:

@@ -164,6 +164,8 @@ export interface StatementPage {
   next: string;
   more: boolean;
   beginsAtRestore: boolean;
+  /** Only with `before`: whether the period will never gain a line. */
+  isClosed?: boolean;
 }
 
 export class Problem {
@@ -304,6 +306,7 @@ export function readStatement(json: unknown): StatementPage {
     next: text(it.next),
     more: flag(it.more),
     beginsAtRestore: flag(it.begins_at_restore),
+    isClosed: optional(flag, it.is_closed),
   };
 }
 

@@ -39,8 +39,8 @@ pub enum Answer {
     Traced(Box<(Recorded, Transfer)>),
     /// The request that placed a hold.
     Placing(Box<Executed>),
-    /// The key under which a payee's call has its outcome, if such a call counts.
-    Noticed(Option<ScopedKey>),
+    /// No call of a hold's payee has run with the key.
+    Unshared,
     /// A leg's refunds.
     Refunds(Box<Refunds>),
     /// There is no outcome to give.

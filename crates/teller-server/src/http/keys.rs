@@ -63,7 +63,9 @@ pub(super) async fn read_by_body(mut caller: Caller) -> Result<Response, Problem
     caller.head.method = Method::GET;
     let id = Box::pin(caller.scoped_key(account.0, &key)).await?;
     let Some(Text(hold)) = hold else { return caller.read_key(id).await };
-    let id = Box::pin(caller.key_on_hold(id, hold)).await?;
+    let Some(id) = Box::pin(caller.payees_key(id, hold)).await? else {
+        return caller.read_key(id).await;
+    };
     Box::pin(async { caller.show(caller.outcome_of(id).await?).await }).await
 }
 
@@ -78,7 +80,7 @@ pub(super) async fn cancel_by_body(mut caller: Caller) -> Result<Response, Probl
     (caller.wait_for, caller.timeout) = (wait_for.0, timeout_ms.0);
     let id = caller.scoped_key(account.0, &key).await?;
     let Some(Text(hold)) = hold else { return caller.cancel_key(id).await };
-    let id = caller.key_on_hold(id, hold).await?;
+    let Some(id) = caller.payees_key(id, hold).await? else { return caller.cancel_key(id).await };
     caller.show(caller.write(id, Ok(Task::cancel_only(id))).await?).await
 }
 
@@ -141,21 +143,26 @@ impl Caller {
     }
 
     /// The key under which a call about `hold` runs, if the account of `id` makes it with that key.
-    async fn key_on_hold(&self, id: ScopedKey, hold: Marked<HoldId>) -> Result<ScopedKey, Problem> {
+    /// A payer has none: its key is the same with any hold, and a payee may have used one like it.
+    async fn payees_key(
+        &self,
+        id: ScopedKey,
+        hold: Marked<HoldId>,
+    ) -> Result<Option<ScopedKey>, Problem> {
         self.ensure_new(key_for(
             (hold.0, Some(id.scope).filter(|&it| it != hold.0.payer)),
             id.key,
         ))?;
         let hold = hold.on(self.app.mark())?;
         if id.scope == hold.payer {
-            return Ok(id);
+            return Ok(None);
         }
         self.ensure_shown(hold.payer).await?;
         let own = key_for((hold, Some(id.scope)), id.key);
         // Nobody but its payee may leave records in the payer's account. A used key needs no proof of that.
         let is_used = matches!(self.peek(Task::recall(own)).await, Answer::Transfer(_));
         if is_used || self.payee_of(hold).await? == id.scope {
-            return Ok(own);
+            return Ok(Some(own));
         }
         Err(Failure::NoSuchHold.into())
     }
@@ -168,11 +175,8 @@ impl Caller {
             _ => None,
         };
         Box::pin(async move {
-            if let Some(is_cancelled) = is_cancelled
-                && let Answer::Noticed(Some(id)) =
-                    self.run(Task::read_payees_key(id, is_cancelled)).await?
-            {
-                return self.show(self.outcome_of(id).await?).await;
+            if let Some(is_cancelled) = is_cancelled {
+                self.run(Task::ensure_unshared(id, is_cancelled)).await?;
             }
             self.show(own?).await
         })

@@ -35,10 +35,8 @@ async fn cancel_all(desk: &Desk, id: ScopedKey) -> Result<Transfer, Halt> {
         Err(Halt::Failed(Failure::KeyLeftFree(_))) => return cancel(desk, id).await,
         first => first?,
     };
-    if first.status == Status::Cancelled
-        && let Some(outcome) = cancel_noticed(desk, id).await?
-    {
-        return Ok(outcome);
+    if first.status == Status::Cancelled {
+        cancel_noticed(desk, id).await?;
     }
     if desk.wait_for == WaitFor::Acknowledged {
         return Ok(first);

@@ -165,18 +165,6 @@ impl PayeesCall {
         let is_party = |it: &Parties| [it.payer, it.payee].contains(&id.scope);
         Ok(parties.filter(is_party).map(|parties| Self { parties, key: id.key }))
     }
-
-    /// What the call's `outcome` means to somebody who has asked under the account `scope`. A payer may
-    /// have meant a call of its own, and must not take a payee's for that.
-    fn told_to(self, scope: AccountId, outcome: Result<Transfer, Halt>) -> Result<Transfer, Halt> {
-        let has_run = |it: &Transfer| it.status != Status::Cancelled;
-        match outcome {
-            _ if scope == self.parties.payee => outcome,
-            Ok(it) if has_run(&it) => Err(Failure::KeyShared.into()),
-            Err(Halt::Unfinished(it)) if has_run(&it) => Err(Failure::KeyShared.into()),
-            outcome => outcome,
-        }
-    }
 }
 
 impl Notice {
@@ -186,33 +174,38 @@ impl Notice {
 }
 
 impl Task {
-    /// Reads the outcome of the call that a hold's payee has made with the key `id`, for a caller who has
-    /// found that key `is_cancelled`, or unused. It gives [`Answer::Noticed`].
-    pub fn read_payees_key(id: ScopedKey, is_cancelled: bool) -> Self {
+    /// Fails if a hold's payee has made a call with the key `id`, for a caller who has found that key
+    /// `is_cancelled`, or unused. Otherwise it gives [`Answer::Unshared`].
+    pub fn ensure_unshared(id: ScopedKey, is_cancelled: bool) -> Self {
         let read = move |desk: Desk, id: ScopedKey| async move {
             let desk = desk.until(WaitFor::Acknowledged);
             // A payer's unused key is nobody's word on a payee's.
             let is_meant = |it: &PayeesCall| is_cancelled || it.parties.payee == id.scope;
-            let Some(call) = PayeesCall::noticed(&desk, id).await?.filter(is_meant) else {
-                return Ok(Answer::Noticed(None));
-            };
-            let outcome = desk.transfer(Task::read_key(call.id(), false).0).await;
-            let has_run = call.told_to(id.scope, outcome)?.status != Status::Cancelled;
-            Ok(Answer::Noticed((has_run || !is_cancelled).then_some(call.id())))
+            if let Some(call) = PayeesCall::noticed(&desk, id).await?.filter(is_meant) {
+                ensure_cancelled(desk.transfer(Task::read_key(call.id(), false).0).await)?;
+            }
+            Ok(Answer::Unshared)
         };
         Self::procedure(id, read).reading()
     }
 }
 
-/// Calls off what a payee has asked for with the key `id`, which has just been cancelled. If that comes
-/// too late, it gives that call's outcome.
-pub(super) async fn cancel_noticed(desk: &Desk, id: ScopedKey) -> Result<Option<Transfer>, Halt> {
-    let Some(call) = PayeesCall::noticed(desk, id).await? else { return Ok(None) };
-    let outcome = match desk.transfer(Task::cancel(call.id()).0).await {
+/// Calls off what a payee has asked for with the key `id`, which has just been cancelled. It fails if
+/// that comes too late.
+pub(super) async fn cancel_noticed(desk: &Desk, id: ScopedKey) -> Result<(), Halt> {
+    let Some(call) = PayeesCall::noticed(desk, id).await? else { return Ok(()) };
+    ensure_cancelled(desk.transfer(Task::cancel(call.id()).0).await)
+}
+
+/// Keeps the `outcome` of a payee's call from a caller who has not named that call. It may have meant
+/// another with the same key, such as a refund, and would take that for made.
+fn ensure_cancelled(outcome: Result<Transfer, Halt>) -> Result<(), Halt> {
+    match outcome {
+        Ok(it) if it.status == Status::Cancelled => Ok(()),
         Err(Halt::Unfinished(it)) if it.status == Status::Cancelled => Err(Failure::Unknown.into()),
-        outcome => outcome,
-    };
-    Ok(Some(call.told_to(id.scope, outcome)?).filter(|it| it.status != Status::Cancelled))
+        Ok(_) | Err(Halt::Unfinished(_)) => Err(Failure::KeyShared.into()),
+        Err(halt) => Err(halt),
+    }
 }
 
 /// What a caller is told of a `halt` that is about another key than its own.

@@ -188,6 +188,8 @@ class StatementPage(Model):
     """The cursor to go on from, now or at any later time."""
     more: bool
     begins_at_restore: bool
+    is_closed: bool | None = None
+    """Only with `before`: whether the period will never gain a line."""
 
 
 class EventData(Model):
