@@ -252,7 +252,7 @@ impl BorshSerialize for EncodedRequests {
     }
 }
 
-/// It accepts exactly what [`Signed<Requests>`] does, and the same with [`IS_SIGNED_BY_HASH`].
+/// It accepts exactly what [`Signed<Requests>`] does, and the same with `IS_SIGNED_BY_HASH`.
 impl BorshDeserialize for EncodedRequests {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut tape = Tape::new(reader);
