@@ -149,7 +149,12 @@ impl Altered {
 fn alter(mut account: Account, alteration: Alteration) -> Account {
     match alteration {
         Alteration::Frozen(is_frozen) => account.terms.is_frozen = is_frozen,
-        Alteration::Closed(is_closed) => account.terms.is_closed = is_closed,
+        Alteration::Closed(false) => account.terms.is_closed = false,
+        // A closing ends the overdraft too, and has no change of the limit beside it.
+        Alteration::Closed(true) => {
+            account.terms.is_closed = true;
+            set_limit(&mut account.terms.role, Amount::ZERO);
+        }
         Alteration::Owner(owner) => account.owner = owner,
         Alteration::Dismissed => account.terms.role = Role::Plain,
         Alteration::Limit(limit) => set_limit(&mut account.terms.role, limit),
@@ -289,6 +294,17 @@ mod tests {
             restrict(&mut account, old.owner, &least);
             let can_pay = |it| account.can_pay(old.terms.currency, Amount(it)).is_ok();
             assert_eq!((account.balance, can_pay(100), can_pay(101)), (lent, true, false));
+        }
+    }
+
+    #[test]
+    fn a_closing_ends_the_overdraft_though_the_account_was_reopened() {
+        let mut old = Account::new(PublicKey([1; 32]), Amount(900));
+        old.terms.role = Role::Borrower { lent: Amount(900), limit: Amount(900) };
+        let changes = [(3, true), (4, false)].map(|(at, it)| change(at, Alteration::Closed(it)));
+        for changes in [&changes[..1], &changes] {
+            let lines = listed(old, changes, &[]);
+            assert!(lines.contains(&format!("0,limit_lowered,{},900", old.owner)), "{lines:?}");
         }
     }
 
