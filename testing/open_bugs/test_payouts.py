@@ -1,0 +1,44 @@
+"""Payout files."""
+
+from .deployed import Deployed
+from .ledger import members
+from .verdict import open_bug, promise
+from .waiting import TIMEOUT_S, eventually
+
+EVICTING = [
+    "block.interval_ms=50",
+    "disk.upkeep_ms=100",
+    "objects.local_blocks=8",
+    "objects.sync_ms=300",
+    "store.archive_segment_heights=4",
+]
+
+
+@open_bug("YE6")
+def test_a_named_payout_file_is_paid_while_the_store_is_down(site, trigger):
+    ledger = Deployed(site, settings=EVICTING).init().boot()
+    payer, first, second = ledger.open(3)
+    ledger.pay(0, payer, 5000)
+
+    def payroll(month):
+        lines = [f"{payer};{it};500;{month}/{it}\n" for it in (first, second)]
+        (site.root / f"{month}.csv").write_text("payer;payee;amount;reference\n" + "".join(lines))
+        return ["pay", "--file", f"{month}.csv", f"--run={month}", "--key", "owner.key"]
+
+    ledger.ask(*payroll("january"))
+    ledger.pay(0, second, 1)
+    height = max(int(ledger.status_of(it)["sealed"]) for it in members(0))
+    for _ in range(40):
+        ledger.pay(0, second, 1)
+
+    def is_evicted():
+        ledger.pay(0, second, 1)
+        return all(ledger.status_of(it)["counters"]["blocks_evicted"] > height for it in members(0))
+
+    eventually("every member has evicted January", is_evicted)
+    if trigger:
+        ledger.take_store_down(site.root / "aside")
+    done = ledger.attempt(
+        *payroll("february"), "--after=january", seconds=15 if trigger else TIMEOUT_S
+    )
+    promise(done.returncode == 0, done.stderr)
