@@ -339,4 +339,6 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 815 [One account of each leg](decisions/815-one-account-of-each-leg.md)
 - 816 [Notices of a payee's keys](decisions/816-notices-of-a-payees-keys.md)
 - 820 [Payout files with no classifier](decisions/820-payout-files-with-no-classifier.md)
+- 825 [An entry is named by its origin](decisions/825-an-entry-is-named-by-its-origin.md)
+- 826 [A closing ends the overdraft](decisions/826-a-closing-ends-the-overdraft.md)
 - 830 [A restored key has an effect, and the caller reads only that](decisions/830-a-restored-key-has-an-effect.md)

@@ -808,22 +808,29 @@ These were found in that release, or in the work that followed it. Each file say
 - [CG1 and D142. Two wrong answers about entries that travel](cg1-a-carried-legs-id-was-guessed.md)
 - [FH2. On a slow disk, a member stayed "filling history"](fh2-old-blocks-never-had-their-turn.md)
 - [LV1. Level 5 grew after it was released](lv1-level-5-grew-after-its-release.md)
+- [RK1. A restored key had another entry's decision](rk1-a-restored-key-had-an-older-decision.md)
 - [SU14. A large call was never paid over a slow link from its teller](su14-a-slow-upload.md)
 - [U16. A program that paid with no key paid twice after a crash](u16-a-payment-with-no-key.md)
 - [X10. A last backup lacked final payments, and did not say so](x10-a-short-backup-did-not-say-so.md)
 - [X13. Two senders of one unsalted order are both told of it](x13-two-senders-of-one-unsalted-order.md)
 - [X24 and X25. Two tests failed by chance](x25-a-test-counted-questions-about-the-roster.md)
 - [X3, X8. Reads of a period looked whole when they were not](x3-x8-reads-of-a-period-that-looked-whole.md)
+- [X6. A paid key was called cancelled behind a proxy](x6-a-paid-key-was-cancelled-by-path.md)
+- [YA1, YA2. After a rebuild, a lost entry's id refunded another entry](ya2-a-lost-id-refunded-another-entry.md)
+- [YA3, YA4, YB5, YB8. A key that was used again rewrote an old entry](ya3-a-reused-key-rewrote-an-entry.md)
 - [YA5. A debtor's past funds were called its balance](ya5-a-debtors-past-funds-were-called-its-balance.md)
+- [YB1, YB2. Python and the console did not know an entry's records](yb1-readers-did-not-know-travelling-legs.md)
 - [YB3. A burst left Python's process without descriptors](yb3-a-burst-left-python-without-files.md)
 - [YB4. A running Python client learned of no spare](yb4-a-running-client-learned-of-no-spare.md)
 - [YB6. A float still lent just after debts were allowed](yb6-a-float-lent-after-debts-were-allowed.md)
-- [YB7. A closed account was lent to](yb7-a-closed-account-was-lent-to.md)
+- [OU11, YB7. A closed account borrowed](yb7-a-closed-account-was-lent-to.md)
 - [YC1. A restore gave back an opt-in, and a limit that had been lowered](yc1-a-restore-gave-rights-back.md)
 - [YC3. A whole backup lacked an entry that was acknowledged before it began](yc3-a-backup-lacked-an-acknowledged-entry.md)
 - [YC4. After a partial restore, a new customer's entry paid its sponsor's leg twice](yc4-a-new-customers-entry-paid-twice.md)
 - [YC5. An export lacked ceilings, opt-ins and the right to make money](yc5-an-export-lacked-terms.md)
 - [YE1 to YE3. A key got another call's outcome](ye1-a-key-got-another-calls-outcome.md)
+- [YE4, YE5. A payroll was called paid, and a paid line was paid by another payer](ye4-a-payroll-was-called-paid.md)
+- [YF1 to YF4. Four finds in the fixes of restores](yf1-four-finds-in-the-fixes-of-restores.md)
 - [ZC1. Silence made a main member healthy without its deposits](zc1-silence-made-a-main-member-healthy.md)
 - [ZC2, ZW1, ZW2. Repeats kept slow links full after their cause had gone](zc2-zw1-zw2-repeats-flooded-slow-links.md)
 - [ZE1, ZF1. A final `returned` became `credited` after a rebuild, and the other way round](ze1-zf1-a-final-outcome-changed.md)
@@ -838,6 +845,7 @@ These were found in that release, or in the work that followed it. Each file say
 - [ZF3. A run paid all its equal lines, and reported some as declined](zf3-paid-lines-were-reported-as-declined.md)
 - [ZF4. A payment to a till hid who had lent](zf4-a-payment-to-a-till-hid-the-lender.md)
 - [ZF5. The example marketplace's 409 was not its last word](zf5-the-marketplaces-409-was-not-its-last-word.md)
+- [ZF6, SU17, SU10, ZE14, ZS2. An entry lacked the guards of the calls that its steps stand for](zf6-su17-su10-an-entry-lacked-its-steps-guards.md)
 - [ZF8. After a restore, the resend of an entry paid more than the entry had](zf8-a-resent-sweep-paid-more.md)
 - [ZF9, ZF10. A free key got `key_reused`, and a live hold got 404](zf9-zf10-a-call-went-on-at-a-rebuilt-committee.md)
 - [ZK1, ZK7, CN22b, ZK4 and X9. A payout line was paid again after its file changed](zk1-a-respelled-line-was-paid-again.md)

@@ -1,6 +1,7 @@
 """Payout files."""
 
 from .deployed import Deployed
+from .dev import Dev
 from .ledger import members
 from .verdict import open_bug, promise
 from .waiting import TIMEOUT_S, eventually
@@ -42,3 +43,13 @@ def test_a_named_payout_file_is_paid_while_the_store_is_down(site, trigger):
         *payroll("february"), "--after=january", seconds=15 if trigger else TIMEOUT_S
     )
     promise(done.returncode == 0, done.stderr)
+
+
+@open_bug("YE4")
+def test_a_payroll_that_pays_nobody_does_not_exit_0(site, trigger):
+    ledger = Dev(site, "--no-teller")
+    (site.root / "staff.csv").write_text("payer;payee;amount;reference\n10;11;500;417\n")
+    ledger.ask("pay", "--file", "staff.csv", *([] if trigger else ["--run=january"]))
+    before = ledger.node().balance(11)
+    done = ledger.attempt("pay", "--file", "staff.csv", "--run=february")
+    promise(done.returncode or ledger.node().balance(11) == before + 500, done.stdout)
