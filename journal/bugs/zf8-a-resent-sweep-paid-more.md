@@ -16,7 +16,11 @@ Tellers refuse a sweep, `up_to` or `less` that the restore knows or suspects to 
 
 ## Cost
 
-A new sweep with the payer, payee and reference of a reversed payment is refused too, until its payer has passed that payment's nonce.
+A new sweep with the payer, payee and reference of a reversed payment is refused too, [while that is owed](yf3-new-sweeps-were-refused-as-lost.md).
+
+## What is left
+
+A lost sweep that no surviving block shows looks just like a new one. [No teller can refuse it](../decisions/845-a-restore-says-only-what-it-knows.md#no-teller-can-refuse-a-lost-sweep-that-nothing-shows).
 
 ## Tests
 

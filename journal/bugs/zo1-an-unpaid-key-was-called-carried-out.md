@@ -15,6 +15,8 @@ A backup listed a key by its debit alone. And an exchange passed on the answer f
 
 A backup lists legs and returns, and the answer has the field `effect`: see [decision 830](../decisions/830-a-restored-key-has-an-effect.md). An opt-in whose key is old takes the next key, and an old notice gives `unknown`.
 
+An entry could still be called paid if its leg had come back before other shards' lists began. [Such a leg is now dated](../decisions/845-a-restore-says-only-what-it-knows.md#a-return-that-no-list-has).
+
 ## Cost
 
 24 bytes in a backup for each leg of a request that leaves its shard, and a second pass over the lists in a restore.

@@ -142,7 +142,9 @@ def test_an_entry_that_comes_back_to_a_rebuilt_shard_keeps_its_id_for_its_payee(
 def test_a_refund_from_an_entry_goes_by_the_ending_of_the_id_and_not_of_the_leg(site):
     ledger = Deployed(site, shards=2).init().boot()
     teller, (ann, shop), (sponsor, courier) = ledger.custodian(), (2000, 2002), (2001, 2003)
-    ledger.ask("open", ann, shop, sponsor, courier, "--owner", ledger.local("key", "show", "teller.key"))
+    ledger.ask(
+        "open", ann, shop, sponsor, courier, "--owner", ledger.local("key", "show", "teller.key")
+    )
     ledger.pay(0, ann, 100)
     ledger.pay(0, sponsor, 100)
     teller.update(sponsor, remote_debits=True).ok()

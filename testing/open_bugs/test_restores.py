@@ -2,11 +2,8 @@
 
 import json
 import shutil
-import time
-from datetime import datetime
 
 from .caller import terms
-from .clocks import clock_ahead
 from .deployed import Deployed
 from .ledger import members
 from .memory import SPARE_BYTES, backed_up, bytes_for_data_folders
@@ -86,31 +83,51 @@ def opened_on(ledger, teller, shard, prefix):
     return next(it for it in opened if ledger.shard_of(it) == shard)
 
 
-@open_bug("YF3")
-def test_a_new_sweep_is_not_refused_as_lost_once_the_lost_one_is_made_good(site, trigger):
+@open_bug("ZF8")
+def test_a_lost_sweep_that_nothing_shows_takes_no_later_money(site, trigger):
     old = Deployed(site, shards=2, has_store=False).init().boot()
     teller = old.custodian()
-    vault, full = (opened_on(old, teller, 0, it) for it in ("vault", "full"))
-    shop = opened_on(old, teller, 1, "shop")
-    old.ask("pay", 0, shop, 700)
-    teller.update(full, max="1", wait_for="final").ok()
+    shop, customer = opened_on(old, teller, 1, "shop"), opened_on(old, teller, 0, "customer")
+    vault = opened_on(old, teller, 1 if trigger else 0, "vault")
+    for account in (shop, customer):
+        old.ask("pay", 0, account, 500)
     old.ask("backup", "backups/first")
-    if trigger:
-        returned = teller.post("transfers", terms(shop, full, 50, wait_for="settled"))
-        assert (returned.code, returned["status"]) == (402, "returned")
     sweep = {"from": shop, "to": vault, "wait_for": "settled"}
-    assert teller.post("sweeps", sweep, "monday").ok()["status"] == "credited"
-    old.pay(0, vault, 1)  # The sweep's credit is final once this is.
+    teller.post("sweeps", sweep, "monday").ok()
+    teller.post("transfers", terms(customer, shop, 300, wait_for="settled")).ok()
     new, restored = restore_without_shard_1(site, old)
     assert restored.returncode == 0, restored
     new.boot().appoint()
     new.local("teller", "accept-restore", "--config", "teller")
     teller = new.serve()
-    teller.post("transfers", sweep | {"amount": "700"}, "monday").ok()
-    new.ask("pay", 0, shop, 100)
-    answer = teller.post("sweeps", sweep, "tuesday")
-    assert answer.code == 200 or answer.get("effect") == "lost", answer
-    promise(answer.code == 200, answer)
+    answer = teller.post("sweeps", sweep, "monday")
+    promise(teller.balance(vault) <= 500, answer)
+
+
+@open_bug("X10")
+def test_a_last_backup_from_a_stale_store_lacks_no_final_payment(site, trigger):
+    old = Deployed(site).init().boot()
+    (payee,) = old.open(1)
+
+    def copy_the_store():
+        old.await_store()
+        with old.paused(*old.pids):
+            shutil.copytree(old.store, site.root / "copy")
+
+    if trigger:
+        copy_the_store()
+    old.pay(0, payee, 700)
+    if not trigger:
+        copy_the_store()
+    old.kill_all()
+    shutil.rmtree(old.store)
+    (site.root / "copy").rename(old.store)
+    old.attempt("backup", "last", seconds=1)
+    new = Deployed(site, "new", has_store=False)
+    flags = ["--dir", new.folder, "--force", "--genesis", old.folder / "operator/genesis.bin"]
+    new.local("restore", "last.partial", new.topology, "--partial", *flags)
+    paid = new.boot().node().balance(payee)
+    promise(paid == 700, f"the payee has {paid}")
 
 
 def as_of_an_earlier_release(backup):
@@ -166,50 +183,3 @@ def test_a_restore_holds_no_shard_in_memory_to_read_what_only_its_log_has(site, 
         old.ask("pay", 1, 2, 1, "--wait", "acknowledged")
     more_bytes = bytes_for_data_folders(old)
     promise(more_bytes < SPARE_BYTES, more_bytes)
-
-
-def height_with_balance(ledger, account, balance):
-    def anchored():
-        found = json.loads(ledger.ask("balance", account, "--anchored", "--json"))
-        return int(found["accounts"][0]["balance"]) == balance and found["height"]
-
-    return eventually("the balance is anchored", anchored)
-
-
-@open_bug("YF4")
-def test_a_restore_undoes_no_entry_from_before_the_time_that_it_prints(site, trigger, monkeypatch):
-    """Every clock is behind until the outage ends, which stands for its length."""
-    outage_s, ended = 3600 * trigger, site.root / "ended"
-    for name, value in (clock_ahead(site, -outage_s) | {"CLOCK_CORRECTED": str(ended)}).items():
-        monkeypatch.setenv(name, value)
-    old = Deployed(site, shards=2).init().boot()
-    teller = old.custodian()
-    payer, shop = (opened_on(old, teller, 0, it) for it in ("payer", "shop"))
-    guard = opened_on(old, teller, 1, "guard")
-    one, other = old.open(2, shard=1)
-    old.pay(0, payer, 1000)
-    old.ask("pay", 0, one, 1000)
-    old.kill(*members(1))
-    entry = {"steps": [terms(payer, shop, 150), {"check": guard, "at_most": "600"}]}
-    teller.post("entries", entry | {"wait_for": "acknowledged"}, "order-1").ok()
-    answered = time.time() - outage_s
-    ended.touch()
-    # Each shard makes a later payment final, but never while the other runs.
-    old.pay(0, shop, 1)
-    old.kill(*members(0))
-    old.start(*members(1))
-    old.pay(one, other, 1, "--key", "owner.key")
-    height = height_with_balance(old, other, 1)
-    old.start(*members(0))
-    paid = teller.post("entries", entry | {"wait_for": "settled"}, "order-1").ok()
-    assert paid["status"] == "credited"
-    old.ask("backup", "backup", "--at", height)
-    old.kill_all()
-    new = Deployed(site, "new")
-    flags = ["--dir", new.folder, "--force", "--genesis", old.folder / "operator/genesis.bin"]
-    since = json.loads(new.local("restore", "backup", new.topology, *flags, "--json"))[
-        "resend_from"
-    ]
-    assert "undone" in (new.folder / "settled.csv").read_text()
-    late_s = datetime.fromisoformat(since).timestamp() - answered
-    promise(late_s <= 0, f"callers go back to {late_s:.0f} s after the undone entry was answered")

@@ -45,6 +45,8 @@ pub struct Handle {
     /// See [`Acceptance::required_prefix`].
     pub(crate) key_prefix: Option<Arc<str>>,
     pub(crate) old_keys: Option<Arc<OldKeys>>,
+    /// See [`Acceptance::takes_unlisted`].
+    pub(crate) takes_unlisted: bool,
 }
 
 #[derive(Debug, Default)]
@@ -97,7 +99,7 @@ impl Handle {
         acceptance: Acceptance,
     ) -> Self {
         let key_prefix = acceptance.required_prefix(client.genesis()).map(Arc::from);
-        let Acceptance { takes_keys: accepts_restore, old_keys, .. } = acceptance;
+        let Acceptance { takes_keys: accepts_restore, old_keys, takes_unlisted } = acceptance;
         let (genesis, map) = (client.genesis().clone(), client.refresh_map().await);
         let setup = Setup { genesis, map, keyring, accepts_restore, seed: rand::random() };
         let mut teller = Teller::new(setup);
@@ -125,7 +127,7 @@ impl Handle {
         };
         let riders = driver.links.riders.clone();
         for_loop.spawn(driver.run(messages));
-        Self { inbox, vitals, riders, key_prefix, old_keys }
+        Self { inbox, vitals, riders, key_prefix, old_keys, takes_unlisted }
     }
 
     /// Makes a call. Dropping the future does not take the call back.

@@ -4,6 +4,7 @@
 //! the genesis. It is a sorted list of [`OldKey`]s, and the genesis has the start of its hash.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io,
     ops::Range,
@@ -13,7 +14,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::{ClusterFile, FileError};
-use kedge_ledger::{Genesis, Key, Nonce, OrderId, ScopedKey, Transfer};
+use kedge_ledger::{Genesis, Key, Nonce, OrderId, Reference, ScopedKey, Transfer};
 use kedge_service::{Fingerprint, Usage};
 use kedge_teller::{Effect, Failure, Reckoning};
 
@@ -24,8 +25,18 @@ const PAGE_BYTES: u64 = 4096;
 /// The tags of entries that stand for no used key, but for something that the backup lacks.
 const LOST_REQUEST: u8 = 8;
 const LOST_PAYMENT: u8 = 9;
-/// Where a lost payment's entry has its nonce, in place of the end of a hash.
-const NONCE_BYTES: Range<usize> = 10..KEY_BYTES - 1;
+/// Where the entry for lost payments has its number, in place of the end of a hash.
+const NUMBER_BYTES: Range<usize> = 10..KEY_BYTES - 1;
+/// What that number is.
+const LAST_NONCE: &str = "lost payment";
+const COUNT: &str = "lost payments";
+
+/// The lost payments with one payer, payee and reference.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct LostPayments {
+    pub(crate) last_nonce: Nonce,
+    pub(crate) count: u64,
+}
 
 /// 15 bytes of a key's hash, and then a tag: its [`Usage`] or its [`Effect`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -62,15 +73,26 @@ impl OldKey {
         Self::derived(&("lost request", is_lost, scope, id.key)).tagged(LOST_REQUEST)
     }
 
-    /// The entry for a lost payment whose key is not known.
-    pub fn of_lost_payment(it: &Transfer) -> Self {
-        Self::of_terms((it.payer, it.payee, it.reference), it.nonce)
+    /// The entries for lost `payments` whose keys are not known.
+    pub fn of_lost_payments<'a>(payments: impl Iterator<Item = &'a Transfer>) -> Vec<Self> {
+        let mut by_terms = BTreeMap::<_, LostPayments>::new();
+        for it in payments {
+            let lost = by_terms.entry((it.payer, it.payee, it.reference.0)).or_default();
+            *lost =
+                LostPayments { last_nonce: it.nonce.max(lost.last_nonce), count: lost.count + 1 };
+        }
+        let entries = by_terms.into_iter().flat_map(|((payer, payee, reference), lost)| {
+            let terms = (payer, payee, Reference(reference));
+            [(LAST_NONCE, lost.last_nonce.0), (COUNT, lost.count)]
+                .map(|it| Self::of_terms(terms, it))
+        });
+        entries.collect()
     }
 
-    fn of_terms(terms: Reckoning, Nonce(nonce): Nonce) -> Self {
-        let mut entry = Self::derived(&("lost payment", terms)).tagged(LOST_PAYMENT);
-        let nonce = nonce.min((1 << (8 * NONCE_BYTES.len())) - 1).to_be_bytes();
-        entry.0[NONCE_BYTES].copy_from_slice(&nonce[nonce.len() - NONCE_BYTES.len()..]);
+    fn of_terms(terms: Reckoning, (meaning, number): (&str, u64)) -> Self {
+        let mut entry = Self::derived(&(meaning, terms)).tagged(LOST_PAYMENT);
+        let number = number.min((1 << (8 * NUMBER_BYTES.len())) - 1).to_be_bytes();
+        entry.0[NUMBER_BYTES].copy_from_slice(&number[number.len() - NUMBER_BYTES.len()..]);
         entry
     }
 
@@ -114,7 +136,7 @@ impl OldKey {
 
     /// What its key's request did, if it stands for a key.
     pub fn effect(self) -> Option<Effect> {
-        Effect::BY_PRECEDENCE.into_iter().find(|&it| self.having(it) == self)
+        Effect::ALL.into_iter().find(|&it| self.having(it) == self)
     }
 
     /// Whether it stands for a lost request or payment.
@@ -155,7 +177,7 @@ pub struct Acceptance {
     pub takes_keys: bool,
     /// Those that it refuses even so.
     pub old_keys: Option<OldKeys>,
-    /// Whether it takes any other key even if that list is not whole.
+    /// Whether it takes any other key, even if that may be an old one which the restore did not know.
     pub takes_unlisted: bool,
 }
 
@@ -211,19 +233,29 @@ impl OldKeys {
         self.refusal_among(&forms)
     }
 
+    /// The same for the refund of `leg` with this `key`.
+    pub(crate) fn refusal_of_refund(&self, leg: OrderId, key: Key) -> Option<Failure> {
+        self.refusal_among(&[OldKey::of_refund(leg, key)])
+    }
+
     /// Whether a lost request that worked out its amounts had the key `id`, or may have.
     pub(crate) fn has_lost_request(&self, id: ScopedKey) -> Result<bool, Failure> {
         let has = |is_lost| self.find(OldKey::of_lost_request(id, is_lost));
         Ok(has(false)?.is_some() || has(true)?.is_some())
     }
 
-    /// The nonce of the last lost payment with this payer, payee and reference.
-    pub(crate) fn last_lost(&self, terms: Reckoning) -> Result<Option<Nonce>, Failure> {
-        let sought = OldKey::of_terms(terms, Nonce(u64::MAX));
-        let is_alike = |it: &OldKey| it.0[..NONCE_BYTES.start] == sought.0[..NONCE_BYTES.start];
-        let nonce =
-            |it: OldKey| it.0[NONCE_BYTES].iter().fold(0, |sum, &it| sum << 8 | u64::from(it));
-        Ok(self.last_up_to(sought)?.filter(is_alike).map(nonce).map(Nonce))
+    /// The lost payments with this payer, payee and reference, if there are any.
+    pub(crate) fn lost_payments(&self, terms: Reckoning) -> Result<Option<LostPayments>, Failure> {
+        let Some(last_nonce) = self.highest(terms, LAST_NONCE)?.map(Nonce) else { return Ok(None) };
+        Ok(self.highest(terms, COUNT)?.map(|count| LostPayments { last_nonce, count }))
+    }
+
+    fn highest(&self, terms: Reckoning, meaning: &str) -> Result<Option<u64>, Failure> {
+        let sought = OldKey::of_terms(terms, (meaning, u64::MAX));
+        let is_alike = |it: &OldKey| it.0[..NUMBER_BYTES.start] == sought.0[..NUMBER_BYTES.start];
+        let number =
+            |it: OldKey| it.0[NUMBER_BYTES].iter().fold(0, |sum, &it| sum << 8 | u64::from(it));
+        Ok(self.last_up_to(sought)?.filter(is_alike).map(number))
     }
 
     fn refusal_among(&self, forms: &[OldKey]) -> Option<Failure> {
@@ -234,7 +266,7 @@ impl OldKeys {
                 Err(failure) => return Some(failure),
             }
         }
-        Effect::BY_PRECEDENCE.into_iter().find(|it| effects.contains(it)).map(Failure::OldKey)
+        effects.into_iter().reduce(Effect::common).map(Failure::OldKey)
     }
 
     fn find(&self, sought: OldKey) -> Result<Option<OldKey>, Failure> {

@@ -73,6 +73,10 @@ impl Permit {
         self.accounts.as_ref().is_none_or(|ranges| ranges.iter().any(|it| it.contains(&account)))
     }
 
+    pub(crate) fn covers_all(&self) -> bool {
+        self.accounts.is_none()
+    }
+
     /// The accounts that it covers, unless they are more than `most`.
     pub(crate) fn few_accounts(&self, most: usize) -> Option<Vec<AccountId>> {
         let numbers =

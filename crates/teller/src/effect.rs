@@ -31,14 +31,25 @@ pub enum Effect {
 }
 
 impl Effect {
-    /// Of several uses of one key, the one that is likeliest to have paid counts, since a caller repeats
-    /// only what did not.
-    pub const BY_PRECEDENCE: [Self; 6] = [
+    /// Each of them.
+    pub const ALL: [Self; 6] = [
         Self::Paid,
         Self::CarriedOut,
         Self::PartlyReturned,
-        Self::Unknown,
         Self::Returned,
         Self::NoEffect,
+        Self::Unknown,
     ];
+
+    /// What is true of both uses of one key, if nothing tells which is meant.
+    pub fn common(self, other: Self) -> Self {
+        let has_run = |it| !matches!(it, Self::NoEffect | Self::Unknown);
+        if self == other {
+            self
+        } else if has_run(self) && has_run(other) {
+            Self::CarriedOut
+        } else {
+            Self::Unknown
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_ledger::{BucketId, Epoch, Height, OrderId, ShardId, Transfer};
+use kedge_ledger::{BucketId, Epoch, Height, OrderId, ShardId, Timestamp, Transfer};
 use kedge_service::Usage;
 use kedge_teller::Effect;
 use kedge_teller_server::OldKey;
@@ -17,9 +17,15 @@ pub(super) struct Returns {
     unread: BTreeMap<ShardId, Height>,
     left: BTreeSet<(BucketId, Epoch)>,
     adopted: BTreeMap<(BucketId, Epoch), (ShardId, Height)>,
+    /// The time from which every shard's list goes on, if that is known.
+    listed_since: Option<Timestamp>,
 }
 
 impl Returns {
+    pub(super) fn new(listed_since: Option<Timestamp>) -> Self {
+        Self { listed_since, ..Self::default() }
+    }
+
     pub(super) fn take(&mut self, (shard, height): (ShardId, Height), note: Note) {
         match note {
             Note::CameBack(leg) => _ = self.came_back.insert(leg.id(), leg),
@@ -27,6 +33,7 @@ impl Returns {
             Note::Adopted(bucket, epoch) => {
                 _ = self.adopted.insert((bucket, epoch), (shard, height))
             }
+            Note::Dated(_) => {}
             Note::Unread => {
                 let last = self.unread.entry(shard).or_default();
                 *last = height.max(*last);
@@ -35,7 +42,14 @@ impl Returns {
     }
 
     /// Whether a list would have the return of a leg that the block at `place` sent on its `way`.
-    fn would_show(&self, leg: OrderId, way: Way, place: (ShardId, Height)) -> bool {
+    ///
+    /// A forwarded leg comes back on other shards, whose lists may not go as far back as its `time`.
+    fn would_show(
+        &self,
+        (leg, way): (OrderId, Way),
+        place: (ShardId, Height),
+        time: Timestamp,
+    ) -> bool {
         let is_read_from = |&(shard, height): &(ShardId, Height)| {
             self.unread.get(&shard).is_none_or(|&it| it < height)
         };
@@ -45,7 +59,11 @@ impl Returns {
         match way {
             Way::Settled => true,
             Way::Sent => is_followed && is_read_from(&place),
-            Way::Forwarded => is_followed && self.unread.is_empty(),
+            Way::Forwarded => {
+                is_followed
+                    && self.unread.is_empty()
+                    && self.listed_since.is_some_and(|it| it <= time)
+            }
         }
     }
 }
@@ -56,6 +74,8 @@ pub(super) struct Judge {
     /// Those of the request whose key is yet to come, and whether each would be seen to come back.
     legs: Vec<(OrderId, bool)>,
     last: Effect,
+    /// That of the last [`Note::Dated`].
+    time: Timestamp,
     /// The legs that had come back by the backup, of requests that otherwise stand.
     pub(super) owed: BTreeMap<OrderId, Transfer>,
     /// The legs that the restore itself has given back or reversed.
@@ -64,13 +84,22 @@ pub(super) struct Judge {
 
 impl Judge {
     pub(super) fn new(returns: Returns, unpaid: BTreeSet<OrderId>) -> Self {
-        Self { returns, legs: Vec::new(), last: Effect::Unknown, owed: BTreeMap::new(), unpaid }
+        Self {
+            returns,
+            legs: Vec::new(),
+            last: Effect::Unknown,
+            time: Timestamp(0),
+            owed: BTreeMap::new(),
+            unpaid,
+        }
     }
 
     /// What `row`, which is of the block at `place`, adds to the old keys.
     pub(super) fn take(&mut self, place: (ShardId, Height), row: Row) -> Option<OldKey> {
         match row {
-            Row::Leg(leg, way) => self.legs.push((leg, self.returns.would_show(leg, way, place))),
+            Row::Leg(leg, way) => {
+                self.legs.push((leg, self.returns.would_show((leg, way), place, self.time)))
+            }
             Row::Key(key) | Row::Decision(key, _) if self.legs.is_empty() => {
                 self.last = key.effect().unwrap_or(Effect::Unknown);
                 return Some(key);
@@ -82,6 +111,7 @@ impl Judge {
                 return Some(key.having(self.last));
             }
             Row::Alias(alias) => return Some(alias.having(self.last)),
+            Row::Note(Note::Dated(time)) => self.time = time,
             Row::Note(_) => {}
         }
         None

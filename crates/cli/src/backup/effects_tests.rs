@@ -1,10 +1,13 @@
 use kedge_ledger::{
-    CallKind, Delivery, Digest, Level, Outcome, Receipt, Record, Requested, Sequence, Ticket,
-    testing::{key, shard, transfer},
+    CallKind, Delivery, Digest, Level, Outcome, Receipt, Record, Requested, Sequence, Stay,
+    StayEnd, Ticket,
+    testing::{entry_id, key, shard, transfer},
 };
 
 use super::*;
 use crate::backup::rows::Tracer;
+
+const TIME: Timestamp = Timestamp(100);
 
 fn ticket() -> Ticket {
     Ticket { source: shard(0), destination: shard(1), sequence: Sequence(0) }
@@ -23,7 +26,7 @@ fn rows(kind: CallKind, own: &[Record], later: &[Record]) -> Vec<Row> {
     let (digest, outcome) = (Digest::of_call(kind, b""), Outcome::Done { records: own.len() as _ });
     let end = Record::Requested(Requested { id: key(1, "k"), second_key: None, digest, outcome });
     let (mut tracer, mut rows) = (Tracer::default(), Vec::new());
-    own.iter().chain([&end]).chain(later).for_each(|it| tracer.take(it, &mut rows));
+    own.iter().chain([&end]).chain(later).for_each(|it| tracer.take((it, TIME), &mut rows));
     borsh::from_slice(&borsh::to_vec(&rows).unwrap()).unwrap()
 }
 
@@ -79,6 +82,23 @@ fn a_key_is_not_called_paid_if_its_return_could_be_in_a_block_that_was_not_read(
         (&[left, adopted, (1, 4, Note::Unread)], Effect::CarriedOut),
     ] {
         assert_eq!(judge(&rows, notes, &[]).0, expected, "{notes:?}");
+    }
+}
+
+/// An idle shard's window goes further back than those of the busy ones that saw the leg come back.
+#[test]
+fn an_entry_is_not_called_paid_if_it_is_older_than_some_shards_list() {
+    let (id, leg) = (entry_id(1, "k"), transfer(1, 0, 2, 5));
+    let stay = Stay { id, arrival: Some(ticket()), end: StayEnd::Done, records: 1 };
+    let (mut tracer, mut rows) = (Tracer::default(), Vec::new());
+    for record in [Record::Resolved(leg, Delivery::Forwarded(ticket())), Record::Stayed(stay)] {
+        tracer.take((&record, TIME), &mut rows);
+    }
+    let rows: Vec<Row> = borsh::from_slice(&borsh::to_vec(&rows).unwrap()).unwrap();
+    for (listed_since, expected) in [(100, Effect::Paid), (101, Effect::CarriedOut)] {
+        let mut judge = Judge::new(Returns::new(Some(Timestamp(listed_since))), BTreeSet::new());
+        let keys = rows.iter().filter_map(|&row| judge.take((shard(1), Height(5)), row));
+        assert_eq!(Vec::from_iter(keys.filter_map(OldKey::effect)), [expected]);
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::{Client, Error};
-use kedge_ledger::{Height, Level, NodeId, Place, Record, ShardId};
+use kedge_ledger::{Height, Level, NodeId, Place, Record, ShardId, Stamp, Timestamp};
 use kedge_service::{Counter, MAX_LISTED_BLOCKS, Readiness, Refusal, Status};
 use kedge_shard::{AnchoredBlock, BlockSettings, Settings};
 use kedge_teller_server::OldKey;
@@ -89,7 +89,7 @@ impl KeysWriter {
     }
 
     /// Takes a shard's records, each block's in order.
-    pub(super) fn take(&mut self, height: Height, record: &Record) -> io::Result<()> {
+    pub(super) fn take(&mut self, height: Height, record: (&Record, Timestamp)) -> io::Result<()> {
         let mut rows = std::mem::take(&mut self.rows);
         self.tracer.take(record, &mut rows);
         rows.drain(..).try_for_each(|row| self.push(height, row))?;
@@ -147,7 +147,9 @@ impl KeysWriter {
                 return Ok(is_whole.then_some(height.next()));
             }
             if !self.listed.contains(&height) {
-                block.records.iter().try_for_each(|record| self.take(height, record))?;
+                for (record, index) in block.records.iter().zip(0..) {
+                    self.take(height, (record, Stamp::time_of(&block.stamps, index)))?;
+                }
             }
         }
         Ok(is_whole.then_some(Height(1)))
@@ -189,7 +191,7 @@ impl KeysWriter {
                 page => {
                     let page = page?;
                     for it in page.items.iter().filter(|it| it.place.height <= last) {
-                        self.take(it.place.height, &it.record)?;
+                        self.take(it.place.height, (&it.record, it.time))?;
                     }
                     if !page.more {
                         break;

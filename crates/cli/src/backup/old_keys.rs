@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_files::{PUBLIC, draft_in, sync};
-use kedge_ledger::{EntryId, Genesis, Height, OrderId, ShardId, Transfer};
+use kedge_ledger::{EntryId, Genesis, Height, OrderId, ShardId, Timestamp, Transfer};
 use kedge_service::Usage;
 use kedge_teller_server::{OldKey, OldKeys};
 
@@ -20,6 +20,7 @@ use super::{
     keys::KeyList,
     lost_with_keys,
     notes::Notes,
+    reach::listed_since,
     reckoned::Reckoned,
     rows::{Note, Row},
     settling::Settlement,
@@ -35,6 +36,8 @@ pub(super) struct Changes {
     added: Vec<OldKey>,
     /// What the lists may not say of the entries that the backup caught between shards.
     journeys: Vec<Journey>,
+    /// The backup's time.
+    whole_until: Option<Timestamp>,
 }
 
 impl Changes {
@@ -47,7 +50,7 @@ impl Changes {
         // A partial backup may have some debits of an entry that it could not follow, and lack its key.
         let split = notes.unsent_entries().filter(|it| it.debits_more && !undone.contains(&it.id));
         let lost_requests = undone.iter().map(|&id| OldKey::of_lost_request(id.key, false));
-        let lost_payments = notes.unsent().map(|it| OldKey::of_lost_payment(&it));
+        let lost_payments = OldKey::of_lost_payments(settlement.lost(notes));
         let lost = lost_requests.chain(lost_payments).chain(reckoned.rows());
         Self {
             undone: undone.iter().copied().map(departure).collect(),
@@ -56,6 +59,7 @@ impl Changes {
             journeys: (split.map(|it| Journey::of(it.id, Stage::SetOut)))
                 .chain(undone.iter().map(|&id| Journey::of(id, Stage::Undone)))
                 .collect(),
+            whole_until: notes.whole_until,
         }
     }
 }
@@ -114,7 +118,7 @@ impl Sorted {
             let (Piled::Key(key) | Piled::Journey(Journey { key, .. })) = row;
             row.serialize(&mut piles[usize::from(key.0[0])].0)
         };
-        let mut judge = Judge::new(returns_in(lists)?, changes.unpaid);
+        let mut judge = Judge::new(returns_in(lists, changes.whole_until)?, changes.unpaid);
         let is_kept = |key: &OldKey| !changes.undone.contains(&key.with(Usage::SetOut));
         for &(folder, shard, list) in lists {
             list.read((folder, shard), |height, row| {
@@ -156,8 +160,14 @@ impl Sorted {
     }
 }
 
-fn returns_in(lists: &[(&Folder, ShardId, KeyList)]) -> Result<Returns> {
-    let mut returns = Returns::default();
+fn returns_in(
+    lists: &[(&Folder, ShardId, KeyList)],
+    whole_until: Option<Timestamp>,
+) -> Result<Returns> {
+    let has_all_blocks =
+        lists.iter().all(|(.., it)| it.whole_from.is_none_or(|it| it == Height(1)));
+    let since = if has_all_blocks { Some(Timestamp(0)) } else { whole_until.map(listed_since) };
+    let mut returns = Returns::new(since);
     for &(folder, shard, list) in lists {
         if lists.iter().all(|(_, of, it)| *of != shard || it.whole_from.is_none()) {
             returns.take((shard, Height(u64::MAX)), Note::Unread);

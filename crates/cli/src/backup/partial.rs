@@ -124,7 +124,10 @@ pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: boo
     for own in &books {
         salvage.copy_in_flight(own, &books).await.with_context(|| unreadable(own.shard))?;
     }
-    let times = join_all(shards().map(|shard| salvage.whole_until(shard))).await;
+    let origins = unsent_entries.iter().map(|it| it.id.origin);
+    let departures = reach::first_departures((folder, &salvage.cut.anchors), origins)?;
+    let times = shards().map(|shard| salvage.whole_until(shard, departures.get(&shard).copied()));
+    let times = join_all(times).await;
     let whole_until = reach::noted(times.into_iter().min().flatten(), &roster.roster);
     let copies = stream::iter(shards().filter(|_| with_keys))
         .map(|shard| salvage.copy_keys(shard, whole_until, roster.roster.level()));
@@ -293,8 +296,22 @@ impl Salvage<'_> {
         Ok(())
     }
 
+    /// The time before which a restore keeps every request of `shard` as it ended, if that is known.
+    async fn whole_until(&self, shard: ShardId, departure: Option<Place>) -> Option<Timestamp> {
+        let saved_until = self.saved_until(shard).await?;
+        let departed = match (&self.remains[shard.index()], departure) {
+            (Remains::Members, Some(place)) => {
+                reach::time_at(&self.copying.client, shard, place).await.ok()?
+            }
+            (Remains::Store(stored), Some(place)) => stored.time_at(place).ok()??,
+            // The time of an earlier backup allows for what was in flight then.
+            (Remains::Older(_) | Remains::Origin, _) | (_, None) => return Some(saved_until),
+        };
+        Some(saved_until.min(reach::despite_departure(departed)))
+    }
+
     /// The time before which every request of `shard` is saved, if that is known.
-    async fn whole_until(&self, shard: ShardId) -> Option<Timestamp> {
+    async fn saved_until(&self, shard: ShardId) -> Option<Timestamp> {
         let anchor = &self.cut.anchors[shard.index()];
         let own = match &self.remains[shard.index()] {
             Remains::Members => reach::whole_until(&self.copying.client, anchor).await.ok(),

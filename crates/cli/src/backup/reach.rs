@@ -3,14 +3,24 @@
 //! Callers cannot tell which of those requests the backup has. So every key from then on must be
 //! known, however short the key window is. See journal/bugs/zo6-resends-reached-past-the-keys.md.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use kedge_client::Client;
-use kedge_ledger::{Anchor, Block, Height, Level, Place, Roster, ShardId, Timestamp};
+use kedge_ledger::{
+    Anchor, Block, Bundle, Evidence, Height, Level, Origin, Place, Roster, ShardId, Timestamp,
+};
 
-use super::older::Older;
+use super::{
+    folder::{Folder, Part},
+    older::Older,
+};
 
 /// Callers are sent back this much further, since their clocks are not the ledger's.
 const CLOCK_MARGIN_US: u64 = 5 * 60 * 1_000_000;
+/// So much of that margin may go on money that is in flight. A backup that catches only the usual traffic
+/// then keeps its time, and needs no older keys.
+const FLIGHT_US: u64 = CLOCK_MARGIN_US / 5;
 
 /// The blocks of one shard whose keys must be listed, beyond those of its key window.
 #[derive(Clone, Copy, Default)]
@@ -22,7 +32,7 @@ pub(super) struct Reach {
 impl Reach {
     /// That of a backup of one cut, which has every request from before `whole_until`.
     pub(super) fn of_cut(whole_until: Timestamp) -> Self {
-        Self { first: None, since: Some(resend_from(resend_from(whole_until))) }
+        Self { first: None, since: Some(listed_since(whole_until)) }
     }
 
     /// That of a partial backup with these `anchors`. It goes back to the last whole one among
@@ -68,6 +78,11 @@ pub(super) fn resend_from(time: Timestamp) -> Timestamp {
     Timestamp(time.0.saturating_sub(CLOCK_MARGIN_US))
 }
 
+/// The time from which the same backup lists every shard's records.
+pub(super) fn listed_since(time: Timestamp) -> Timestamp {
+    resend_from(resend_from(time))
+}
+
 /// The time, if the backups of a ledger with this `roster` may have one.
 pub(super) fn noted(time: Option<Timestamp>, roster: &Roster) -> Option<Timestamp> {
     time.filter(|_| roster.level() >= Level::EXPLICIT)
@@ -80,8 +95,13 @@ pub(super) fn now() -> Result<Timestamp> {
 
 /// The time before which a running shard has no record after the block of `anchor`.
 pub(super) async fn whole_until(client: &Client, anchor: &Anchor) -> Result<Timestamp> {
-    let (shard, asked_at) = (anchor.header.shard(), now()?);
-    let mut from = Place { height: anchor.header.height().next(), index: 0 };
+    let from = Place { height: anchor.header.height().next(), index: 0 };
+    time_at(client, anchor.header.shard(), from).await
+}
+
+/// The time of a running shard's first record from a place on, or the present if it has none.
+pub(super) async fn time_at(client: &Client, shard: ShardId, mut from: Place) -> Result<Timestamp> {
+    let asked_at = now()?;
     loop {
         let page = client.witnessed_feed(shard, from, 1).await?;
         match page.items.first() {
@@ -90,4 +110,37 @@ pub(super) async fn whole_until(client: &Client, anchor: &Anchor) -> Result<Time
             None => return Ok(asked_at),
         }
     }
+}
+
+/// The first place in each shard from which something set out that the backup in `folder` has in flight, or
+/// one of the entries with `more` origins. A restore may give its money back, so its caller must send it again.
+pub(super) fn first_departures(
+    (folder, anchors): (&Folder, &[Anchor]),
+    more: impl Iterator<Item = Origin>,
+) -> Result<BTreeMap<ShardId, Place>> {
+    let mut firsts = BTreeMap::new();
+    let mut note = |shard: ShardId, place: Place| {
+        if anchors.get(shard.index()).is_some_and(|it| place.height <= it.header.height()) {
+            let first = firsts.entry(shard).or_insert(place);
+            *first = place.min(*first);
+        }
+    };
+    for shard in ShardId::first(anchors.len()) {
+        let bundles: Vec<Evidence<Bundle>> = folder.read(Part::Receipts(shard))?;
+        for bundle in &bundles {
+            if !bundle.claim.receipts.is_empty() {
+                note(shard, Place { height: bundle.anchor.header.height(), index: 0 });
+            }
+            for (_, entry) in &bundle.claim.entries {
+                note(entry.id.origin.shard, entry.id.origin.place());
+            }
+        }
+    }
+    more.for_each(|origin| note(origin.shard, origin.place()));
+    Ok(firsts)
+}
+
+/// The latest time that a backup may have, if something that set out at `time` is in flight in it.
+pub(super) fn despite_departure(time: Timestamp) -> Timestamp {
+    Timestamp(time.0.saturating_add(FLIGHT_US))
 }

@@ -8,7 +8,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     AccountId, BucketId, CallKind, Delivery, Epoch, Height, Level, Nonce, OrderId, Outcome,
-    Receipt, Record, Requested, ShardId, StayEnd, Transfer,
+    Receipt, Record, Requested, ShardId, StayEnd, Timestamp, Transfer,
 };
 use kedge_service::Usage;
 use kedge_teller::{Effect, refunded_leg};
@@ -53,6 +53,8 @@ pub(super) enum Note {
     Adopted(BucketId, Epoch),
     /// Some records of this block or earlier ones were not read.
     Unread,
+    /// The time of the record whose legs come next, if one of them is [forwarded](Way::Forwarded).
+    Dated(Timestamp),
 }
 
 impl Row {
@@ -119,8 +121,9 @@ pub(super) struct Tracer {
 }
 
 impl Tracer {
-    /// Adds the rows of `record` to `rows`.
-    pub(super) fn take(&mut self, record: &Record, rows: &mut Vec<Row>) {
+    /// Adds the rows of `record`, which was made at `time`, to `rows`.
+    pub(super) fn take(&mut self, (record, time): (&Record, Timestamp), rows: &mut Vec<Row>) {
+        let first = rows.len();
         rows.extend(note_of(record).map(Row::Note));
         if let Some(requested) = record.requested() {
             self.take_request(requested, rows);
@@ -130,6 +133,9 @@ impl Tracer {
             let legs = stay.own(&self.recent).iter().filter_map(leg_of);
             rows.extend(legs.filter(|_| stay.end == StayEnd::Done));
             rows.push(Row::of(OldKey::new(id, usage), usage));
+        }
+        if rows[first..].iter().any(|it| matches!(it, Row::Leg(_, Way::Forwarded))) {
+            rows.insert(first, Row::Note(Note::Dated(time)));
         }
         if self.recent.len() == 2 * MOST_OWN_RECORDS {
             self.recent.drain(..MOST_OWN_RECORDS);

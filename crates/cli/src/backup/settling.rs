@@ -25,6 +25,13 @@ impl Settlement {
         self.lines.iter().filter(|(_, outcome)| *outcome != "credited").map(|(it, _)| it.id())
     }
 
+    /// The payments that were taken back, or never reached their payees, since the backup lacks their debits.
+    pub(super) fn lost(&self, notes: &Notes) -> impl Iterator<Item = &Transfer> {
+        let unsent = BTreeSet::from_iter(notes.unsent().map(|it| it.id()));
+        let gone = self.lines.iter().filter(|(_, it)| matches!(*it, "reversed" | "undone"));
+        gone.map(|(it, _)| it).filter(move |it| unsent.contains(&it.id()))
+    }
+
     /// Its lines as CSV, and then the legs that had come back `earlier`. If the ledger has defined any
     /// currencies, a column has each payment's. If any is the leg of an entry, a last one has that entry's key.
     pub(super) fn list(&self, earlier: &[Transfer], currencies: &[Issue]) -> String {

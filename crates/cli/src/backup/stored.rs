@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use kedge_ledger::{
-    Anchor, Books, Bundle, Evidence, HandOver, Height, Limits, NodeId, Record, Residents, Roster,
-    Seat, Sequence, ShardId, State, Timestamp,
+    Anchor, Block, Books, Bundle, Evidence, HandOver, Height, Limits, NodeId, Place, Record,
+    Residents, Roster, Seat, Sequence, ShardId, Stamp, State, Timestamp,
 };
 use kedge_node::{Config, RebuildError, Rebuilder, begin_rebuild};
 use kedge_shard::{AnchoredBlock, BlockSettings};
@@ -170,6 +170,14 @@ impl StoredShard {
     pub(super) fn time(&self) -> Result<Option<Timestamp>> {
         let last = self.newest_first().next().transpose()?;
         Ok(last.and_then(|it| it.block.stamps.last().map(|stamp| stamp.time)))
+    }
+
+    /// The time of the record at `place`.
+    pub(super) fn time_at(&self, place: Place) -> Result<Option<Timestamp>> {
+        let mut blocks = self.newest_first().map(|it| it.map(|it| it.block));
+        let is_later = |it: &Arc<Block>| it.header.height() > place.height;
+        let block = blocks.find(|it| !it.as_ref().is_ok_and(is_later)).transpose()?;
+        Ok(block.map(|it| Stamp::time_of(&it.stamps, place.index)))
     }
 
     fn newest_first(&self) -> impl Iterator<Item = Result<AnchoredBlock>> {

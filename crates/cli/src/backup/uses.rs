@@ -71,14 +71,15 @@ pub(super) fn sum_of_entries(known: &[Journey]) -> Option<OldKey> {
     newest.into_values().reduce(|one, other| if one == other { one } else { Some(unknown) })?
 }
 
-/// The one row for all `rows` of a key. A key can be used again after its window, and a caller repeats
-/// what had no effect, so the use that is likeliest to have been carried out counts.
+/// The one row for all `rows` of a key. A key can be used again after its window, and the row must be true
+/// of whichever use its caller means.
 pub(super) fn sum(rows: &[[u8; 16]]) -> Option<OldKey> {
     let key = OldKey(*rows.first()?);
     if key.is_of_loss() {
         return Some(key);
     }
-    Effect::BY_PRECEDENCE.into_iter().map(|it| key.having(it)).find(|it| rows.contains(&it.0))
+    let effects = rows.iter().filter_map(|&it| OldKey(it).effect());
+    effects.reduce(Effect::common).map(|it| key.having(it))
 }
 
 #[cfg(test)]
@@ -108,7 +109,7 @@ mod tests {
         let ticket = Ticket { source: shard(0), destination: shard(2), sequence: Sequence(0) };
         let mut rows = Vec::new();
         let stay = Record::Stayed(Stay { id, arrival: Some(ticket), end, records: 0 });
-        Tracer::default().take(&stay, &mut rows);
+        Tracer::default().take((&stay, Default::default()), &mut rows);
         let rows: Vec<Row> = borsh::from_slice(&borsh::to_vec(&rows).unwrap()).unwrap();
         let [row @ Row::Decision(key, _)] = rows[..] else { panic!("{rows:?}") };
         Journey::in_row((shard(2), Height(77)), row, key).unwrap()
@@ -148,11 +149,15 @@ mod tests {
     }
 
     #[test]
-    fn of_other_uses_the_one_that_was_likeliest_carried_out_counts() {
+    fn a_key_with_other_uses_has_only_the_effect_that_is_true_of_all() {
         let key = OldKey::new(key(1, "k"), Usage::Done);
-        for (uses, expected) in
-            [([NoEffect, CarriedOut], CarriedOut), ([NoEffect, Unknown], Unknown)]
-        {
+        for (uses, expected) in [
+            ([Paid, Paid], Paid),
+            ([Paid, Returned], CarriedOut),
+            ([Paid, NoEffect], Unknown),
+            ([NoEffect, CarriedOut], Unknown),
+            ([NoEffect, Unknown], Unknown),
+        ] {
             assert_eq!(sum(&uses.map(|it| key.having(it).0)), Some(key.having(expected)));
         }
         assert_eq!(sum(&[OldKey::UNLISTED.0]), Some(OldKey::UNLISTED));

@@ -48,7 +48,7 @@ enum Action {
 struct AcceptArgs {
     #[command(flatten)]
     location: Location,
-    /// If the restore did not know every old key: take any key that it has not listed, and so pay a resend of those again
+    /// Once no caller will resend: take any key that the restore has not listed, though it may be an old one, or that of a lost sweep
     // Off by default, because of that risk. It is harmless once the old ledger's key window has passed,
     // or no caller will resend. See journal/decisions/313-keys-that-nothing-lists.md.
     #[arg(long)]

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 
 use crate::{
-    common::{BALANCE, Dev, eventually, money, refuse, succeed},
+    common::{BALANCE, Dev, eventually, kedge, money, refuse, succeed},
     partial_backups::{await_store, salvage, without_a_store},
     restores::{balance, restored_with, teller_of},
     tellers::Teller,
@@ -70,6 +70,8 @@ fn an_old_key_is_known_on_every_route_and_says_whether_its_money_came_back() {
     let opened = id(post(&teller, "accounts", "none", &wallet));
     let legs = json!([{ "to": "3", "amount": "6" }, { "to": "4", "amount": "7" }]);
     let drawing = json!({ "capture": hold, "amount": "10", "keep": true });
+    let refunds =
+        format!("transfers/{}/refunds", id(post(&teller, "transfers", "sale", &pay("1", "3", 9))));
     let requests = [
         ("transfers".into(), pay("1", "2", 1), "paid"),
         ("transfers".into(), pay("1", "4", 700), "returned"),
@@ -83,6 +85,8 @@ fn an_old_key_is_known_on_every_route_and_says_whether_its_money_came_back() {
         (format!("holds/{hold}/adjust"), json!({ "amount": "500" }), "paid"),
         ("entries".into(), json!({ "steps": [pay("1", "3", 1), drawing] }), "paid"),
         (format!("holds/{hold}/release"), json!({}), "paid"),
+        (refunds.clone(), json!({ "amount": "2" }), "paid"),
+        (refunds.clone(), json!({ "amount": "3", "leg": 0 }), "paid"),
     ];
     for (key, (path, body, _)) in requests.iter().enumerate() {
         post(&teller, path, &key.to_string(), body);
@@ -96,6 +100,8 @@ fn an_old_key_is_known_on_every_route_and_says_whether_its_money_came_back() {
     for (key, (path, body, effect)) in requests.iter().enumerate() {
         assert_effect(post(&teller, path, &key.to_string(), body), effect);
     }
+    let unmade = post(&teller, &refunds, "unmade", &json!({}));
+    assert_eq!([&unmade["reason"], &unmade["effect"]], [&json!("restored_ledger"), &Value::Null]);
     // The payee's capture, as the payment that the manual makes of it, and as a question.
     assert_effect(post(&teller, "transfers", "4", &pay("1", "2", 400)), "paid");
     let read = json!({ "account": "2", "key": "4", "hold": hold });
@@ -149,6 +155,45 @@ fn a_lost_shards_sweep_does_not_take_what_its_payer_was_sent_later() {
     assert_eq!(post(&teller, "transfers", "sweep", &pay("1", "2", BALANCE))["status"], "credited");
     assert_eq!(balance(&dev, "1"), 300);
     assert_eq!(post(&teller, "sweeps", "tomorrow", &sweep)["status"], "credited");
+}
+
+/// The declined payments took nonces that no resend takes again.
+#[test]
+fn a_new_sweep_is_taken_for_a_lost_one_only_while_that_is_owed_and_its_key_may_be_old() {
+    let old = without_a_store();
+    let teller = teller_of(&old);
+    old.ask("backup nightly");
+    let sweep = |payer| json!({ "from": payer, "to": "2" });
+    for payer in ["1", "3", "5"] {
+        for key in ["a", "b", "c"] {
+            let declined = post(&teller, "transfers", key, &pay(payer, "7", 2 * BALANCE));
+            assert_eq!(declined["status"], "declined");
+        }
+        assert_eq!(post(&teller, "transfers", "fee", &pay(payer, "2", 1))["status"], "credited");
+        assert_eq!(post(&teller, "sweeps", "monday", &sweep(payer))["status"], "credited");
+    }
+    old.ask("pay 4 6 1 --wait final");
+    salvage(&old, &["shard-1"]);
+
+    let dev = restored_with(old.into_folder().path(), "--partial");
+    let teller = teller_of(&dev);
+    for (key, amount) in [("fee", 1), ("monday", BALANCE - 1)] {
+        assert_effect(post(&teller, "sweeps", "monday", &sweep("1")), "lost");
+        assert_eq!(post(&teller, "transfers", key, &pay("1", "2", amount))["status"], "credited");
+    }
+    dev.ask("pay 4 1 100");
+    assert_eq!(post(&teller, "sweeps", "tuesday", &sweep("1"))["status"], "credited");
+
+    let refusal = post(&teller, "sweeps", "tuesday", &sweep("3"));
+    let (_, prefix) = refusal["detail"].as_str().unwrap().rsplit_once(' ').unwrap();
+    let key = format!("{prefix}tuesday");
+    assert_eq!(post(&teller, "sweeps", &key, &sweep("3"))["status"], "credited");
+
+    assert_effect(post(&teller, "sweeps", "tuesday", &sweep("5")), "lost");
+    let accept = "teller accept-restore --config teller --forget-unlisted-keys";
+    succeed(kedge(accept.split(' ')).current_dir(dev.path()));
+    let teller = Teller::start(&dev.path().join("teller"));
+    assert_eq!(post(&teller, "sweeps", "tuesday", &sweep("5"))["status"], "credited");
 }
 
 #[test]

@@ -85,6 +85,17 @@ impl Problem {
         Self { extra: Some(Box::new(Extra::Effect(Some(effect)))), ..self }
     }
 
+    /// The request works out its amounts, and only its caller knows whether it is a lost one.
+    pub(super) fn perhaps_lost(new_prefix: &str) -> Self {
+        let detail = format!(
+            "a payment like this was lost in the restore, and is still owed. If this is that \
+             request, send what it paid as fixed amounts, with the same key. If it is a new one, \
+             begin its key with {new_prefix}"
+        );
+        let extra = Some(Box::new(Extra::Effect(None)));
+        Self { extra, ..Self::new(Reason::RestoredLedger, detail) }
+    }
+
     pub(super) fn unknown_payee(name: Naming) -> Self {
         Self::about_payee(name, "no account has the payee's name")
     }

@@ -78,6 +78,13 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
         caller.ensure_level(Level::EXPLICIT, "`force`").await?;
     }
     let (transfer, position) = (caller.transfer_in_path(leg).await?, leg);
+    let transfer = match transfer.on(caller.app.mark()) {
+        Ok(own) => own,
+        Err(other_ledger) => {
+            caller.ensure_new_refund(LegId { transfer: transfer.0.id, position }, keyed.key)?;
+            return Err(other_ledger.into());
+        }
+    };
     let (amount, reference) = (amount.map(|it| it.0), reference.unwrap_or_default().0);
     let replay_of = |refunded| Task::replay_refund(refunded, (amount, reference), &keyed);
     let replay = Box::pin(caller.earlier_refund((transfer, position), keyed.key, replay_of));
@@ -122,7 +129,7 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
 
 pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
     let Choice { leg } = caller.query()?;
-    let transfer = caller.transfer_in_path(leg).await?;
+    let transfer = caller.transfer_in_path(leg).await?.on(caller.app.mark())?;
     let parties = |leg: &FoundLeg| [leg.payment.payer, leg.payment.payee];
     let leg = caller.leg((transfer, leg), Task::find_leg, parties).await;
     let leg = leg.map_err(|problem| caller.conceal(problem))?;
@@ -146,12 +153,12 @@ pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
 
 impl Caller {
     /// The transfer in the path, if any can have a leg at `position`.
-    async fn transfer_in_path(&mut self, position: Option<u8>) -> Result<FullId, Problem> {
+    async fn transfer_in_path(&mut self, position: Option<u8>) -> Result<Marked<FullId>, Problem> {
         if position.is_some_and(|it| usize::from(it) >= MAX_STEPS) {
             return Err(Problem::malformed(format!("`leg` must be below {MAX_STEPS}")));
         }
         let Text(id) = self.path::<Text<Marked<FullId>>>().await?;
-        Ok(id.on(self.app.mark())?)
+        Ok(id)
     }
 
     /// What the `key`'s `replay` gives, if the leg has been refunded lately.
