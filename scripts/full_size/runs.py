@@ -43,6 +43,7 @@ RUNS = {
         ),
     ),
     "signed": Run("--workload peak", 200_000, 60),
+    "hot-merchant": Run("--workload hot-merchant", 200_000, 60),
 }
 
 

@@ -40,11 +40,6 @@ impl Part {
         (1..=self.count).map(move |number| Self { number, ..self })
     }
 
-    /// Whether this is the one that also watches the nodes.
-    pub fn is_first(self) -> bool {
-        self.number == 1
-    }
-
     /// Whether `payer`, who lives on `shard` of `shards`, is this part's.
     ///
     /// Shards are dealt to the parts, so that each talks to few leaders. With more parts than
@@ -56,7 +51,7 @@ impl Part {
             && (count <= shards || payer.index() / shards % sharers() == index / shards)
     }
 
-    /// Whether this is the one part that reads the accounts of `shard`.
+    /// Whether this is the one part that reads the accounts of `shard`, and watches its members.
     pub fn reads(self, shard: ShardId) -> bool {
         shard.index() % usize::from(self.count) == usize::from(self.number - 1)
     }

@@ -152,12 +152,12 @@ impl Bench {
         progress: impl FnMut(&Counts),
     ) -> Result<Measurements, BenchError> {
         let Self { client, trial, nodes, plan, options, prepared } = self;
-        let watch = if options.part.is_first() { Some(Watch::new(&client).await) } else { None };
+        let watch = Watch::new(&client, options.part).await;
         let lead = if options.give_up.is_some() { SHORT_LEAD } else { LEAD };
         let (clock, start_at) = set_clock(&options, lead)?;
         let end = clock.instant(prepared.length_us);
         let deadline = end + options.drain.max(MIN_DRAIN);
-        let watch = watch.map(|watch| tokio::spawn(watch.during(clock.start, end)));
+        let watch = tokio::spawn(watch.during(clock.start, end));
 
         let reading = options.reads.map(|reads| {
             let (payments, map) = (prepared.for_reads, prepared.map.clone());
@@ -203,9 +203,7 @@ impl Bench {
         if let Some(reading) = reading {
             measurements.reads = reading.finish().await?;
         }
-        if let Some(watch) = watch {
-            measurements.observed = watch.await.expect("the watch does not panic").finish().await;
-        }
+        measurements.observed = watch.await.expect("the watch does not panic").finish().await;
         Ok(measurements)
     }
 }

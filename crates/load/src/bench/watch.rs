@@ -11,7 +11,7 @@ use kedge_ledger::{Height, NodeId, Seat, ShardId};
 use kedge_service::Counter;
 use tokio::time::{sleep, sleep_until};
 
-use crate::Observed;
+use crate::{Observed, Part};
 
 /// A node that restarts forgets its counters, and loses what it counted since the last look.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -24,6 +24,7 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 /// The nodes' counters, followed from look to look.
 pub(super) struct Watch {
     client: Client,
+    part: Part,
     proofs: Proofs,
     blocks_per_shard_per_s: Option<f64>,
 }
@@ -37,10 +38,11 @@ struct Proofs {
 }
 
 impl Watch {
-    /// Connects to every node, so that later looks are quick.
-    pub(super) async fn new(client: &Client) -> Self {
+    /// Connects to the members of the part's shards, so that later looks are quick.
+    pub(super) async fn new(client: &Client, part: Part) -> Self {
         let client = client.with_timeout(PATIENCE);
-        let mut watch = Self { client, proofs: Proofs::default(), blocks_per_shard_per_s: None };
+        let mut watch =
+            Self { client, part, proofs: Proofs::default(), blocks_per_shard_per_s: None };
         watch.look().await;
         watch
     }
@@ -82,7 +84,7 @@ impl Watch {
         let ask = |shard, seat| async move {
             (shard, client.node(NodeId::Shard(shard, seat)).status().await, Instant::now())
         };
-        let shards = ShardId::first(client.map().shards());
+        let shards = ShardId::first(client.map().shards()).filter(|&it| self.part.reads(it));
         let asks = shards.flat_map(|shard| Seat::ALL.map(|seat| ask(shard, seat)));
         let mut answers = FuturesUnordered::from_iter(asks);
         let mut sealed = BTreeMap::new();

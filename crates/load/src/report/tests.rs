@@ -115,3 +115,15 @@ fn parts_that_are_missing_repeated_or_of_another_run_do_not_merge() {
         Err(MergeError::OtherRun(part))
     );
 }
+
+#[test]
+fn what_the_nodes_said_is_the_mean_over_the_parts_that_watched_any() {
+    let parts = [("1/3", Some(1.0)), ("2/3", Some(2.0)), ("3/3", None)].map(|(part, blocks)| {
+        let mut part = measure(part, []);
+        part.observed.blocks_per_shard_per_s = blocks;
+        part
+    });
+    let whole = Measurements::merge(parts.into()).unwrap();
+    let expected = Observed { blocks_per_shard_per_s: Some(1.5), proof_cpu_ms_per_block: None };
+    assert_eq!(whole.observed, expected);
+}

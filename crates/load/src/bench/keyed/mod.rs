@@ -48,7 +48,9 @@ use crate::{Counts, Measurements, ORDER_LEGS, Outcome, Part, Row, quiet_cut};
 
 /// What one thread is given. That takes about half of a core, which leaves it time for bursts.
 const WORKER_CALLS_PER_S: f64 = 50_000.0;
-/// What a call of HTTP/1.1 counts as in that, and each payment in a call.
+/// A part has a machine to itself, which may be slow: half the speed has spoilt a run.
+const PART_WORKER_CALLS_PER_S: f64 = 20_000.0;
+/// What a call of HTTP/1.1 counts as in those, and each payment in a call.
 const HTTP_1_WEIGHT: f64 = 2.0;
 const PAYMENT_WEIGHT: f64 = 0.1;
 const MAX_WORKERS: usize = 16;
@@ -129,7 +131,7 @@ impl KeyedBench {
     ) -> Result<Measurements, BenchError> {
         let Self { client, trial, plan, options, keyed, drawn, workers, nodes } = self;
         let Drawn { payments, for_reads, length_us, map, .. } = drawn;
-        let watch = if options.part.is_first() { Some(Watch::new(&client).await) } else { None };
+        let watch = Watch::new(&client, options.part).await;
         let (clock, start_at) = set_clock(&options, SHORT_LEAD)?;
         let end = clock.instant(length_us);
         let market = keyed.market.map(Arc::new);
@@ -138,7 +140,7 @@ impl KeyedBench {
         let market = market.filter(|_| plan.is_marketplace());
         let dwell = Duration::from_micros(if market.is_some() { market::DWELL_US } else { 0 });
         let deadline = end + dwell + options.drain.max(MIN_DRAIN);
-        let watch = watch.map(|watch| tokio::spawn(watch.during(clock.start, end)));
+        let watch = tokio::spawn(watch.during(clock.start, end));
         let run = describe(&client, (map.shards(), nodes), &trial, &plan, &options, start_at);
         let mut measurements = Measurements::new(run, options.part);
 
@@ -194,9 +196,7 @@ impl KeyedBench {
         }
         measurements.settled = await_quiet(&client, options.part, deadline).await;
         callers.iter().for_each(|caller| measurements.counts += caller.counts());
-        if let Some(watch) = watch {
-            measurements.observed = watch.await.expect("the watch does not panic").finish().await;
-        }
+        measurements.observed = watch.await.expect("the watch does not panic").finish().await;
         Ok(measurements)
     }
 }
@@ -231,7 +231,9 @@ fn threads(plan: &Plan, options: &Options, keyed: &Keyed) -> usize {
     let load =
         recipe.rate * (calls * per_call + PAYMENT_WEIGHT) / options.part.siblings().count() as f64;
     let most = keyed.connections.map_or(most, |count| most.min(count / keyed.tellers.len().max(1)));
-    ((load / WORKER_CALLS_PER_S).ceil() as usize).min(most).max(1)
+    let each =
+        if options.part == Part::WHOLE { WORKER_CALLS_PER_S } else { PART_WORKER_CALLS_PER_S };
+    ((load / each).ceil() as usize).min(most).max(1)
 }
 
 fn record(measurements: &mut Measurements, map: &BucketMap, row: &Row) {
