@@ -73,6 +73,19 @@ pub fn mark_successor(
     objects.put(name_of_mark(genesis), signed.encode())
 }
 
+/// The ledger that the mark in that store names, if it has a genuine one, and the name of that object.
+pub fn successor_at_store(
+    objects: &Arc<dyn Objects>,
+    genesis: &Genesis,
+) -> Result<Option<(LedgerId, String)>, ObjectError> {
+    let mark = name_of_mark(genesis);
+    let signed = match objects.get(mark.clone()) {
+        Err(ObjectError::Missing(_)) => None,
+        found => Signed::<Successor>::decode(&found?).ok(),
+    };
+    Ok(signed.filter(|it| it.is_genuine(genesis)).map(|it| (it.body.ledger, mark)))
+}
+
 /// Fails if a member's store, or one that it had before, shows the mark at once. Otherwise it calls
 /// `stop` if one ever does.
 pub(crate) fn watch(
@@ -102,10 +115,8 @@ fn watch_store(
     let (genesis, (tell, first_look)) = (config.genesis.clone(), mpsc::sync_channel(0));
     let (node, mut answered) = (config.node, None);
     let mut look = move || {
-        let mark = name_of_mark(&genesis);
-        let signed = objects.get(mark.clone()).ok().and_then(|it| Signed::decode(&it).ok());
-        if let Some(signed) = signed.filter(|it: &Signed<Successor>| it.is_genuine(&genesis)) {
-            return Some(NodeError::Succeeded { by: signed.body.ledger, mark });
+        if let Ok(Some((by, mark))) = successor_at_store(&objects, &genesis) {
+            return Some(NodeError::Succeeded { by, mark });
         }
         if matches!(node, NodeId::Shard(..))
             && let Ok(question) = objects.get(name_of_question(&genesis))

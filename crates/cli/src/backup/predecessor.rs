@@ -2,21 +2,24 @@
 //!
 //! A restore touches no node, and notes where the old ledger is. `kedge bootstrap` then refuses while
 //! that answers, directly or through its store, and otherwise leaves a mark there that stops any node
-//! which comes back later.
+//! which comes back later. It does the same to every other ledger with that money. It finds those by the
+//! notes that their own bootstraps have left in their predecessors' folders.
 
 use std::{
-    io,
+    collections::BTreeSet,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Client, Cluster, Error};
-use kedge_files::{PUBLIC, write_file};
-use kedge_ledger::{Genesis, NodeId, Seat, ShardId};
+use kedge_files::{PUBLIC, create_folder, write_file};
+use kedge_ledger::{Genesis, LedgerId, NodeId, Seat, ShardId};
 use kedge_node::{
-    Assignment, Config, Settings, SurvivingData, file, mark_successor, members_at_store, open_store,
+    Assignment, Config, Settings, SurvivingData, file, mark_successor, members_at_store,
+    open_store, successor_at_store,
 };
 use kedge_store::objects::Objects;
 use serde::{Deserialize, Serialize};
@@ -25,11 +28,14 @@ use crate::{output, provision::Ledger, target::operator_key};
 
 /// It lies beside the restored ledger's genesis.
 const NOTE: &str = "predecessor.toml";
+/// It lies there too, with a note of each ledger that was started from a backup of this one.
+const SUCCESSORS: &str = "successors";
 /// How long an old node has to show that it runs.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A store that is in use can lack the last blocks of a backup, which main members then keep.
 const STORE_LAG_BLOCKS: u64 = 64;
 
+/// Where to find a ledger that must not run beside a restored one.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Predecessor {
@@ -43,6 +49,18 @@ pub(super) struct Predecessor {
     /// The last block of each shard in the backup.
     #[serde(default)]
     heights: Vec<u64>,
+}
+
+/// What a ledger's object store shows.
+enum AtStore {
+    /// It has a mark that stops the members.
+    Marked,
+    Running(Vec<NodeId>),
+    /// This object marks it as replaced by a ledger that no note leads to.
+    Stranger {
+        ledger: LedgerId,
+        mark: String,
+    },
 }
 
 impl Predecessor {
@@ -67,6 +85,45 @@ impl Predecessor {
         Ok(write_file(&path, toml::to_string(self)?, PUBLIC)?)
     }
 
+    fn read(path: &Path) -> Result<Option<Self>> {
+        let text = match kedge_text::read_to_string(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        toml::from_str(&text).map(Some).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Leaves a note in its folder that the ledger in `folder` has been restored from it.
+    fn note_successor(&self, folder: &Path, restored: &Genesis) -> Result<()> {
+        let (ledger, folder) = (restored.id().to_string(), folder.canonicalize()?);
+        let note = Self { ledger, folder, objects: toml::Table::new(), heights: Vec::new() };
+        self.open()?;
+        create_folder(&Ledger::folder_of_genesis(&self.folder).join(SUCCESSORS), 0o777)?;
+        Ok(write_file(&self.path_of_successor(restored), toml::to_string(&note)?, PUBLIC)?)
+    }
+
+    fn path_of_successor(&self, restored: &Genesis) -> PathBuf {
+        let name = format!("{}.toml", restored.id());
+        Ledger::folder_of_genesis(&self.folder).join(SUCCESSORS).join(name)
+    }
+
+    /// Itself, and then each ledger that notes lead to from there, but for the `restored` one.
+    fn family(self, restored: &Genesis) -> Result<Vec<Self>> {
+        let mut known = BTreeSet::from([restored.id().to_string(), self.ledger.clone()]);
+        let (mut family, mut next) = (vec![self], 0);
+        while let Some(member) = family.get(next) {
+            let folder = Ledger::folder_of_genesis(&member.folder);
+            let files = fs::read_dir(folder.join(SUCCESSORS)).into_iter().flatten().flatten();
+            let notes =
+                files.map(|it| it.path()).filter(|it| it.extension() == Some("toml".as_ref()));
+            for path in notes.chain([folder.join(NOTE)]) {
+                family.extend(Self::read(&path)?.filter(|it| known.insert(it.ledger.clone())));
+            }
+            next += 1;
+        }
+        Ok(family)
+    }
+
     fn open(&self) -> Result<(Ledger, Cluster)> {
         let old = Ledger::open(&self.folder)?;
         let is_same = old.genesis.id().to_string() == self.ledger;
@@ -78,12 +135,12 @@ impl Predecessor {
         Ok((old, cluster))
     }
 
-    /// Leaves the mark, unless members answer through the store. It gives those.
+    /// Leaves the mark, unless members answer through the store, or a ledger outside the `family` has left one.
     fn mark_if_silent(
         &self,
         (old, cluster): &(Ledger, Cluster),
-        successor: &Genesis,
-    ) -> Result<Vec<NodeId>> {
+        (successor, family): (&Genesis, &[Self]),
+    ) -> Result<AtStore> {
         let assign = |(key, value)| Assignment::new(&format!("objects.{key}"), value);
         let set = Vec::from_iter(self.objects.clone().into_iter().map(assign));
         let load = |seat| {
@@ -101,13 +158,25 @@ impl Predecessor {
             }
         };
         let objects = objects.context("it has no object store")?;
+        let is_known = |id: LedgerId| {
+            id == successor.id() || family.iter().any(|it| it.ledger == id.to_string())
+        };
+        match successor_at_store(&objects, &cluster.genesis)? {
+            Some((ledger, mark)) if !is_known(ledger) => {
+                return Ok(AtStore::Stranger { ledger, mark });
+            }
+            // Only the predecessor's mark has to name this ledger.
+            Some(_) if self.ledger != family[0].ledger => return Ok(AtStore::Marked),
+            Some(_) | None => {}
+        }
         output::remark!("Asking through the old ledger's object store whether it still runs.");
         let running = members_at_store(&objects, &cluster.genesis, cluster.nodes.keys().copied())?;
-        if running.is_empty() {
-            mark_successor(&objects, (&old.genesis, operator_key(cluster)?), successor.id())?;
-            self.ensure_current(&objects, &cluster.genesis)?;
+        if !running.is_empty() {
+            return Ok(AtStore::Running(running));
         }
-        Ok(running)
+        mark_successor(&objects, (&old.genesis, operator_key(cluster)?), successor.id())?;
+        self.ensure_current(&objects, &cluster.genesis)?;
+        Ok(AtStore::Marked)
     }
 
     /// Fails if the store may be a copy that the ledger had left before the backup.
@@ -126,45 +195,74 @@ impl Predecessor {
     }
 }
 
-/// Fails while the ledger that the one in `folder` was restored from runs, and otherwise keeps it from
-/// running again. What cannot be reached is named, and does not hold the restored ledger up.
+/// Fails while the ledger that the one in `folder` was restored from runs, or any other with its money, and
+/// otherwise keeps them from running again. What cannot be reached is named, and does not hold it up.
 pub(crate) fn retire(folder: &Path, restored: &Genesis) -> Result<()> {
     let path = Ledger::folder_of_genesis(folder).join(NOTE);
-    let text = match kedge_text::read_to_string(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        read => read.with_context(|| format!("cannot read {}", path.display()))?,
+    let Some(note) = Predecessor::read(&path)? else { return Ok(()) };
+    // It is written first, so that two bootstraps at once cannot both miss the other.
+    let own_note = note.path_of_successor(restored);
+    let is_first_try = !own_note.exists();
+    if let Err(error) = note.note_successor(folder, restored) {
+        output::remark!(
+            "WARNING: a later restore of the old ledger will not find this one: {error:#}."
+        );
+    }
+    let ended = note.family(restored).and_then(|family| end_all(&family, restored, &path));
+    if ended.is_err() && is_first_try {
+        // A ledger that was never started must hold up no other.
+        _ = fs::remove_file(own_note);
+    }
+    ended
+}
+
+/// The first of the `family` is the predecessor, whose note is at `path`.
+fn end_all(family: &[Predecessor], restored: &Genesis, path: &Path) -> Result<()> {
+    let name = |it: &Predecessor| {
+        if it.ledger == family[0].ledger {
+            return "the old ledger".to_owned();
+        }
+        format!("the other ledger in {}", it.folder.display())
     };
-    let note: Predecessor =
-        toml::from_str(&text).with_context(|| format!("cannot read {}", path.display()))?;
-    let ensure_none = |running: Vec<NodeId>| {
+    let ensure_none = |of: &Predecessor, running: Vec<NodeId>| {
         let running = Vec::from_iter(running.iter().map(NodeId::to_string));
         ensure!(
             running.is_empty(),
-            "nothing was started, because the old ledger still runs on {}, and both would hold all \
-             the money. Stop it for good. For a rehearsal, or if those machines are not yours to \
-             stop, delete {}",
+            "nothing was started, because {} still runs on {}, and both would hold all the money. \
+             Stop it for good. For a rehearsal, or if those machines are not yours to stop, delete {}",
+            name(of),
             running.join(", "),
             path.display()
         );
         Ok(())
     };
-    let old = note.open();
-    if let Ok((_, cluster)) = &old {
-        ensure_none(running_members(cluster)?)?;
-    }
-    match old.and_then(|old| note.mark_if_silent(&old, restored)) {
-        Ok(running) => {
-            ensure_none(running)?;
-            output::remark!(
-                "The old ledger's object store now stops any of its members. If this is only a \
-                 rehearsal, see docs/operating/restoring.md#the-old-ledger-was-stopped-by-mistake."
-            );
+    let opened = Vec::from_iter(family.iter().map(Predecessor::open));
+    for (note, old) in family.iter().zip(&opened) {
+        if let Ok((_, cluster)) = old {
+            ensure_none(note, running_members(cluster)?)?;
         }
-        Err(error) => output::remark!(
-            "WARNING: nothing stops the old ledger from running again: {error:#}. Wipe its machines, \
-             or mend {} and run this again.",
-            path.display()
-        ),
+    }
+    // The predecessor comes last, so that its mark names no ledger which is then refused.
+    for (note, old) in family.iter().zip(opened).rev() {
+        match old.and_then(|old| note.mark_if_silent(&old, (restored, family))) {
+            Ok(AtStore::Running(running)) => ensure_none(note, running)?,
+            Ok(AtStore::Stranger { ledger, mark }) => bail!(
+                "nothing was started, because ledger {ledger} has also been restored from {}, and \
+                 may still run. Stop it for good, and then delete {mark} from the old object store",
+                name(note)
+            ),
+            Ok(AtStore::Marked) => output::remark!(
+                "The object store of {} now stops any of its members. If this is only a rehearsal, \
+                 see docs/operating/restoring.md#the-old-ledger-was-stopped-by-mistake.",
+                name(note)
+            ),
+            Err(error) => output::remark!(
+                "WARNING: nothing stops {} from running again: {error:#}. Wipe its machines, or \
+                 mend {} and run this again.",
+                name(note),
+                path.display()
+            ),
+        }
     }
     Ok(())
 }
