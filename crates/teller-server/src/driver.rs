@@ -56,7 +56,7 @@ pub(crate) struct Vitals {
     /// See [`Teller::is_nearly_full`].
     pub(crate) is_nearly_full: AtomicBool,
     /// See [`Teller::is_frugal`]. Its loop and links then wake only once a millisecond, and not for each frame.
-    is_frugal: AtomicBool,
+    pub(crate) is_frugal: AtomicBool,
     /// Whether the last node to respond turned the teller's own token away.
     pub(crate) is_barred: AtomicBool,
 }

@@ -15,6 +15,8 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 /// The gap grows while all threads together make more writes a second than this, and else shrinks.
 const WRITES_PER_SECOND: f64 = 20_000.0;
+/// The same for a frugal teller. Its packets are scarce, and its reads wait far longer for their ticks.
+const FRUGAL_WRITES_PER_SECOND: f64 = 5_000.0;
 const STEP: Duration = Duration::from_micros(250);
 const MAX_GAP: Duration = Duration::from_millis(6);
 /// So many bytes fill a packet, and never wait.
@@ -34,11 +36,12 @@ pub(super) struct Cork {
 }
 
 /// Sets the gap of this thread, which is one of so many `threads`, by its writes in the last `span`.
-pub(super) fn review(span: Duration, threads: usize) {
+pub(super) fn review(span: Duration, threads: usize, is_frugal: bool) {
+    let budget = if is_frugal { FRUGAL_WRITES_PER_SECOND } else { WRITES_PER_SECOND };
     let rate = f64::from(WRITES.take()) * threads as f64 / span.as_secs_f64();
     GAP.set(match GAP.get() {
-        gap if rate > WRITES_PER_SECOND => MAX_GAP.min(gap + STEP),
-        gap if rate > WRITES_PER_SECOND / 8.0 => gap.saturating_sub(STEP),
+        gap if rate > budget => MAX_GAP.min(gap + STEP),
+        gap if rate > budget / 8.0 => gap.saturating_sub(STEP),
         _ => Duration::ZERO,
     });
 }
@@ -73,14 +76,23 @@ mod tests {
         let mut writes =
             |bytes| cork.poll_open(&mut Context::from_waker(Waker::noop()), bytes).is_ready();
         assert!((0..11_000).all(|_| writes(100)));
-        review(second, 2);
+        review(second, 2, false);
         assert_eq!(
             [100, 100, FULL_BYTES, 100, 100].map(&mut writes),
             [true, false, true, true, false]
         );
 
         tokio::time::advance(MAX_GAP).await;
-        review(second, 2);
+        review(second, 2, false);
         assert!(writes(100) && writes(100));
+    }
+
+    #[test]
+    fn a_frugal_teller_leaves_a_gap_at_a_lower_rate() {
+        for (is_frugal, gap) in [(false, Duration::ZERO), (true, STEP)] {
+            WRITES.set(6_000);
+            review(Duration::from_secs(1), 1, is_frugal);
+            assert_eq!(GAP.get(), gap);
+        }
     }
 }

@@ -136,7 +136,7 @@ async fn make_passes(
         is_behind.store(wait >= BEHIND, Relaxed);
         if now - counted_at >= BUSY.1 {
             IS_BUSY.set(calls >= BUSY.0 && now - counted_at < 2 * BUSY.1);
-            cork::review(now - counted_at, threads);
+            cork::review(now - counted_at, threads, app.teller.vitals.is_frugal.load(Relaxed));
             if wait >= BEHIND {
                 app.metrics.note_behind(now - counted_at, wait);
             }
