@@ -56,3 +56,9 @@ The cut took 2.1 s to reach all machines. Under loss the latest credits went by 
 [790](790-the-worst-shard-at-full-size.md) blamed four of its nine slow shards on two generators. One asked all members for their counters every 5 s, so each part now watches its own shards. The other had filled its two threads on a slow machine, so a part now takes a thread for 20,000 calls a second, and not 50,000. Neither change was timed alone.
 
 That was not enough. A generator that lost half its time had a lag of only 79 ms, yet its reads took 1.7 s. It handled about 29,000 packets a second through a tunnel with one thread, and by their budget the tellers' answers were two thirds of those. So a frugal teller now leaves a gap between its writes from 5,000 a second, and not from 20,000.
+
+## A question for a few more machines
+
+**How long are the stalls of a machine whose host steals?** The choice of leaders and provers sees only those over about 30 ms, and the simulator's theft is a guess. This machine's host is quiet, so 32 machines of seven cores, three of them busy, time a thread's naps for 10 s.
+
+Those hosts took at most 8%, so they say nothing of a machine that loses half. On the five worst, nearly all of the lost time was in stalls under 5 ms, and none was over 20 ms.
