@@ -26,6 +26,7 @@ use kedge_service::Refusal;
 use crate::{
     inlet::Inlet,
     outlet::{Breakoff, Outlet},
+    premises::Premises,
     shares::{Awaited, Stake, Stakes, Tally},
     tokens::Caller,
 };
@@ -41,7 +42,7 @@ const BARE: &str = "a transfer with no salt and no reference cannot be told from
 /// call holds already.
 pub(crate) fn start_payment(
     caller: &Arc<Caller>,
-    request: proto::PayRequest,
+    (request, premises): (proto::PayRequest, Option<Premises>),
     mut stakes: Vec<Stake>,
 ) -> Result<impl Future<Output = Result<Vec<proto::Payment>, Error>> + use<>, Error> {
     caller.may(Scope::Pay)?;
@@ -64,8 +65,10 @@ pub(crate) fn start_payment(
     let stakes = Stakes::new(stakes);
     let fates = if bare_transfers(&orders.body).next().is_some() {
         resend_bare(client, orders, (stage, timeout), stakes).boxed().left_future()
+    } else if let Some(premises) = premises {
+        submit_on(premises, client, orders, (stage, timeout), stakes).boxed().left_future()
     } else {
-        submit_within_shares(&client, orders, stage, stakes)?.map(Ok).right_future()
+        submit_within_shares(&client, (orders, None), stage, stakes)?.map(Ok).right_future()
     };
 
     // A task of its own keeps the lease for as long as the work lasts, even if the caller goes. The fates
@@ -123,7 +126,7 @@ async fn resend_bare(
 
     // A wait that takes all of its time must leave some for the questions after it.
     let waiting = client.with_timeout(timeout.saturating_sub(began.elapsed()) / 2);
-    let mut fates = submit_within_shares(&waiting, orders, stage, stakes)?.await;
+    let mut fates = submit_within_shares(&waiting, (orders, None), stage, stakes)?.await;
     let acknowledged = bare.iter().filter_map(|&(at, _)| match fates[at] {
         Fate::Acknowledged(Progress { recorded, .. }) => Some((at, recorded)),
         _ => None,
@@ -143,11 +146,27 @@ async fn resend_bare(
     Ok(fates)
 }
 
+/// Submits the orders only while the ledger has their `premises`.
+async fn submit_on(
+    premises: Premises,
+    client: Client,
+    orders: Signed<Orders>,
+    (stage, timeout): (Stage, Duration),
+    mut stakes: Stakes,
+) -> Result<Vec<Fate>, Error> {
+    let began = Instant::now();
+    let homes = orders.body.0.iter().map(|it| Some(client.shard_of(it.id().payer)));
+    stakes.wait_for(&homes.collect(), false)?;
+    let committee = premises.check(&client, &orders.body).await?;
+    let client = client.with_timeout(timeout.saturating_sub(began.elapsed()));
+    Ok(submit_within_shares(&client, (orders, committee), stage, stakes)?.await)
+}
+
 /// It refuses orders whose own shard has its share already. If it is a later stage that has no
 /// room, the payment is made all the same, and is answered as soon as it is acknowledged.
 fn submit_within_shares(
     client: &Client,
-    orders: Signed<Orders>,
+    (orders, only_to): (Signed<Orders>, Option<(ShardId, u64)>),
     stage: Stage,
     mut stakes: Stakes,
 ) -> Result<impl Future<Output = Vec<Fate>> + use<>, Error> {
@@ -170,7 +189,7 @@ fn submit_within_shares(
         // Leaving before the acknowledgement would make the outcome unknown.
         fates.contains(&Fate::Unknown) || (has_room && !stakes.is_in_the_way())
     };
-    Ok(client.submit_while(orders, stage, goes_on))
+    Ok(client.submit_while((orders, only_to), stage, goes_on))
 }
 
 /// Whom an order of a payer on `home` waits for, unless it has reached `stage` or never will.
@@ -229,7 +248,7 @@ pub(crate) async fn pay_stream(
                     continue;
                 };
                 let (tag, count) = (request.tag, request.orders.as_ref().map_or(0, |it| it.orders.len()));
-                match start_payment(caller, request, vec![stake(count)]) {
+                match start_payment(caller, (request, None), vec![stake(count)]) {
                     Ok(wait) => {
                         orders.fetch_add(count, Relaxed);
                         waits.push(async move { (tag, count, wait.await) });

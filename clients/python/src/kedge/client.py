@@ -45,6 +45,8 @@ UNANSWERED = ("unknown", "refused")
 LOST = "lost"
 # A reader of a lower level is not shown every order, such as one that a freeze declined.
 WHOLE_LEVEL = 2
+# A node checks no more records for one call.
+MOST_GROUNDS = 64
 #: The most records that one request leaves before its own.
 LONGEST_REQUEST = 255
 
@@ -221,10 +223,15 @@ class Client:
             newest = {it.record.shard: it.record for it in seen if it.record and _can_be_lost(it)}
             for record in newest.values():
                 self._is_final(record.position, deadline)
-            if unconfirmed or not _is_wait_over(submission.payments, "acknowledged"):
-                for order in submission.orders:
-                    if isinstance(order, Transfer) and order.rests_on:
-                        self._ensure_kept(order.rests_on, deadline)
+            is_sent = not unconfirmed and _is_wait_over(submission.payments, "acknowledged")
+            grounds = [] if is_sent else _grounds_of(submission.orders)
+            for position in grounds:
+                self._ensure_kept(position, deadline)
+            # The node checks too, since a shard can lose blocks while an attempt is on its way.
+            newest_grounds = {it[0]: it for it in grounds}.values()
+            rests_on = ",".join("-".join(map(str, it)) for it in newest_grounds)
+            fits = 0 < len(newest_grounds) <= MOST_GROUNDS
+            call.headers = {"Kedge-Rests-On": rests_on} if fits else None
 
         answers = self._nodes.answers(call, model.Payments, deadline, ensure_none_is_lost)
         try:
@@ -234,6 +241,8 @@ class Client:
                 submission._note(news := [self._follow_bill(*it, deadline) for it in pairs])
                 unconfirmed -= {at for at, it in enumerate(news) if it.state not in UNANSWERED}
         except KedgeError as error:
+            if call.headers and error.reason == "no_such_record":
+                raise Unknown(LOST, "a shard has lost what the bill rests on", submission) from None
             is_acknowledged = _is_wait_over(submission.payments, "acknowledged")
             failure = Pending if is_acknowledged else _failure(call)
             if error.reason == LOST or (is_acknowledged and error.reason == "nonce_gap"):
@@ -495,6 +504,12 @@ class Client:
 
 def _is_wait_over(payments: list[Payment], stage: Stage) -> bool:
     return bool(payments) and all(it.is_wait_over(stage) for it in payments)
+
+
+def _grounds_of(orders: Sequence[Order]) -> list[Position]:
+    """The records that the bills among them rest on, oldest first."""
+    positions = (it.rests_on for it in orders if isinstance(it, Transfer) and it.rests_on)
+    return sorted(positions, key=lambda it: it[2])
 
 
 def _can_be_lost(payment: Payment) -> bool:

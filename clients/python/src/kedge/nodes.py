@@ -70,6 +70,7 @@ class Call:
     query: dict[str, str | int] | None = None
     # One token for each attempt that was begun and not refused. It may have had an effect.
     doubts: set[object] = field(default_factory=set)
+    headers: dict[str, str] | None = None
 
 
 class Nodes:
@@ -172,6 +173,7 @@ class Nodes:
             "GET" if body is None else "POST",
             f"https://{address}/v1/{call.path}",
             params=call.query,
+            headers=call.headers,
             json=body,
             timeout=httpx.Timeout(PATIENCE + extra, connect=min(CONNECT_PATIENCE, time_left / 2)),
             extensions={"sni_hostname": name},
