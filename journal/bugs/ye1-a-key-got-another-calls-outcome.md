@@ -1,6 +1,6 @@
 # YE1 to YE3. A key got another call's outcome
 
-YE1 and YE2 are fixed. **YE3 is open.**
+YE3 was fixed later, and has [its own file](ye3-a-notice-lapsed-before-its-key.md).
 
 ## How it showed
 
@@ -17,8 +17,6 @@ YE2: a payee with no call of its own was given the outcome of the noticed call. 
 ## Fix
 
 A notice only ever gives 409 `key_reused`. The outcome of a payee's call goes to whoever names the payee and the hold. A payer's key is treated the same with a hold and without.
-
-YE3 has no small fix. A period in the notice's key only shortens the gap, since a notice written early in a period still lapses before a call made late in it. Each call would need a fresh notice that its key alone can find, or a shard would have to renew one. Naming the payee and the hold needs no notice, and is always right.
 
 ## Cost
 

@@ -96,3 +96,13 @@ def test_one_key_serves_several_payers_and_only_a_holds_payee_cancels_there(
     said = [ask(books, "cancel", shop, "daily", hold=it) for it in holds]
     assert said == [CREDITED, CREDITED, CANCELLED]
     assert ask(books, "cancel", shop, "daily") == AMBIGUOUS
+
+
+def test_many_calls_with_one_key_renew_its_notice_side_by_side(books: Books) -> None:
+    shop = books.new()
+    holds = [books.place(books.new(100), shop, 50) for _ in range(24)]
+    with ThreadPoolExecutor(8) as pool:
+        said = list(pool.map(lambda it: capture(books, it, shop, "monthly"), holds))
+    assert said == [CREDITED] * 24
+    assert ask(books, "cancel", shop, "monthly") == AMBIGUOUS
+    assert books.balances(shop) == [240]

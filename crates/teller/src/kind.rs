@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use kedge_ledger::{
-    Amount, CallKind, Digest, Key, KeyedRequest, Leg, Nonce, OrderId, Record, Step,
+    Amount, CallKind, Digest, Height, Key, KeyedRequest, Leg, Nonce, OrderId, Record, ShardId, Step,
 };
 use kedge_service::refund_claim;
 use strum::VariantArray;
@@ -159,6 +159,16 @@ pub(crate) fn are_alike(one: Digest, other: Digest) -> bool {
 /// A key that every teller makes alike. No caller's key has a control character, so none is the same.
 pub(crate) fn own_key(purpose: &str, content: &impl BorshSerialize) -> Key {
     Key::of(&encode(&(0u8, purpose, content)))
+}
+
+/// The key of the request that uses `key` once more, as its second key, after its use in this block.
+pub(crate) fn renewal_key(key: Key, block: (ShardId, Height)) -> Key {
+    own_key("renewal", &(key, block))
+}
+
+/// Whether `request` is meant to take its second key over from the use in this `block`.
+pub(crate) fn renews(request: &KeyedRequest, block: (ShardId, Height)) -> bool {
+    request.second_key.is_some_and(|key| request.id.key == renewal_key(key, block))
 }
 
 /// The second key of the refund of `leg` that is at `position` among its refunds. It is no hash, so no

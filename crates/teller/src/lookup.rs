@@ -13,6 +13,7 @@ use crate::{
     Event, Failure, Teller, Time,
     calls::ItemId,
     inquiry::{Entry, Topic, repeated},
+    kind::renews,
     task::Work,
 };
 
@@ -95,6 +96,18 @@ impl Teller {
     ) {
         let (id, is_second) = (entry.item, entry.leg == SECOND_KEY);
         let Some(item) = self.calls.get(id) else { return };
+        // A renewal passes over the one use that it replaces. Its own key has shown the epoch.
+        let status = match (status, item.work.request(), item.clearance) {
+            (KeyStatus::Used(row), Some(request), clearance)
+                if is_second && renews(request, (seen.shard, row.place.height)) =>
+            {
+                let Some(Clearance { epoch, .. }) = clearance else {
+                    return self.retry(Topic::Lookup, id.into());
+                };
+                KeyStatus::Unused { epoch, earlier: None }
+            }
+            _ => status,
+        };
         match status {
             KeyStatus::Used(_) if is_second => self.calls.fail(id, Failure::Overtaken),
             KeyStatus::Used(row) => {

@@ -5,15 +5,22 @@
 //! call first leaves a **notice** in both, waits until those are final, and then looks whether the key is
 //! cancelled in either. A cancellation takes the key first, and then looks for a notice. Each writes before
 //! it reads, so at least one of the two sees the other.
+//!
+//! A notice is a key too, and lapses as one does. So a call that finds its notice there already writes it
+//! again, and the notice lasts for a whole window from that call on.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{AccountId, Key, KeyedRequest, ScopedKey, Step};
+use kedge_ledger::{AccountId, Key, KeyedRequest, ScopedKey, Seen, Step};
 
 use super::{
     Keyed,
     desk::{Desk, Halt},
 };
-use crate::{Answer, Effect, Failure, Status, Task, Transfer, WaitFor, kind::own_key, task::Work};
+use crate::{
+    Answer, Effect, Failure, Kind, Status, Task, Transfer, WaitFor,
+    kind::{own_key, renewal_key},
+    task::{Work, request},
+};
 
 /// A call that a hold's payee makes.
 #[derive(Clone, Copy, Debug)]
@@ -110,18 +117,17 @@ impl PayeesCall {
         if accounts.is_empty() {
             return Ok(accounts);
         }
-        let metadata = match notice {
-            Notice::First => borsh::to_vec(&self.parties).expect("writing to memory cannot fail"),
-            Notice::Several => Vec::new(),
-        };
-        // A check with no bounds leaves no record but that of its key, and so no line and no event.
-        let write = |&account: &AccountId| {
-            let keyed = Keyed { metadata: metadata.clone(), ..notice.key_for(self.key).into() };
-            let check = Step::Check { account, at_least: None, at_most: None };
-            Task::steps(account, vec![check], keyed).expect("it is one short step").0
-        };
-        let results =
-            desk.until(WaitFor::Final).transfers(accounts.iter().map(write).collect()).await;
+        let desk = desk.until(WaitFor::Final);
+        let write = |&account: &AccountId| Work::Write(self.request_for(notice, account));
+        let mut results = desk.transfers(accounts.iter().map(write).collect()).await;
+        let all = accounts.iter().zip(&mut results);
+        let (old, results_of_old): (Vec<_>, Vec<_>) =
+            all.filter(|(_, result)| result.as_ref().is_ok_and(|it| it.replayed)).unzip();
+        for (result, renewed) in
+            results_of_old.into_iter().zip(self.renew(&desk, notice, old).await?)
+        {
+            *result = renewed;
+        }
         let mut crowded = Vec::new();
         for (account, result) in accounts.into_iter().zip(results) {
             match result {
@@ -139,6 +145,57 @@ impl PayeesCall {
             }
         }
         Ok(crowded)
+    }
+
+    /// Writes a `notice` again that each of `accounts` has had. Calls that do so at once share one request.
+    async fn renew(
+        self,
+        desk: &Desk,
+        notice: Notice,
+        accounts: Vec<AccountId>,
+    ) -> Result<Vec<Result<Transfer, Halt>>, Failure> {
+        if accounts.is_empty() {
+            return Ok(Vec::new());
+        }
+        let requests = Vec::from_iter(accounts.iter().map(|&it| self.request_for(notice, it)));
+        // This read shows the newest use, so whoever renews that one does it after this call began.
+        let read = |it: &KeyedRequest| Work::Replay { id: it.id, digest: it.digest };
+        let newest =
+            desk.until(WaitFor::Acknowledged).transfers(requests.iter().map(read).collect()).await;
+        let mut renewals = Vec::new();
+        for (request, newest) in requests.iter().cloned().zip(newest) {
+            // It can have lapsed just now. The resend then writes a new one.
+            let Seen { shard, height, .. } = newest.map_err(|_| Failure::Unavailable(None))?.block;
+            let id = ScopedKey { key: renewal_key(request.id.key, (shard, height)), ..request.id };
+            renewals.push(Work::Write(KeyedRequest {
+                id,
+                second_key: Some(request.id.key),
+                ..request
+            }));
+        }
+        let mut results = desk.transfers(renewals).await;
+        for (request, result) in requests.iter().zip(&mut results) {
+            // Another call's renewal is as new, and has only to be final.
+            if let Err(Halt::Failed(Failure::Overtaken)) = result {
+                *result = match desk.transfer(read(request)).await {
+                    Err(Halt::Failed(Failure::NotFound)) => Err(Failure::Unavailable(None).into()),
+                    found => found,
+                };
+            }
+        }
+        Ok(results)
+    }
+
+    /// A check with no bounds leaves no record but that of its key, and so no line and no event.
+    fn request_for(self, notice: Notice, account: AccountId) -> KeyedRequest {
+        let metadata = match notice {
+            Notice::First => borsh::to_vec(&self.parties).expect("writing to memory cannot fail"),
+            Notice::Several => Vec::new(),
+        };
+        let keyed = Keyed { metadata, ..notice.key_for(self.key).into() };
+        let steps = vec![Step::Check { account, at_least: None, at_most: None }];
+        let digest = Kind::Update.digest(&(&steps, keyed.deadline, &keyed.metadata));
+        request(account, digest, steps, keyed)
     }
 
     /// The call that has left a notice of `id` in that key's account, if one has.
