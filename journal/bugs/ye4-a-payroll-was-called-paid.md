@@ -16,14 +16,19 @@
 
 - Where the confirmation and the reference disagree, the line is refused. To believe the confirmation could pay it twice. A hold's capture still counts as paid.
 - A file with no name asks for the runs of the earlier payments that have its references. Any one of them in a run refuses the line.
+- A file with no name [labels its payments](../decisions/841-a-batch-ends-with-its-label.md), and a named file refuses a line that one of them matches.
+- A named file that has a line paid outside any run is held back by every stray outside any run, as one with no name is.
 - The search also takes a payment outside any run that has a line's very reference.
 
 ## Cost
 
-A file with no name that is run again asks one or two questions for each batch that has paid it. For evicted blocks, those need the object store.
+A file that was begun with no name cannot be finished under one, unless its paid lines are taken out.
 
-A named file that repeats the references and terms of a file with no name, and confirms nothing, is still reported as paid. The ledger shows just the same when a file of 4a168be5 is run again under its name.
+Two files with no name and the same lines are still one file, since nothing tells them from a repeat.
 
 ## Tests
 
-`next_months_file_is_not_called_paid_for_having_last_months_references` and `a_line_that_was_paid_outside_any_run_is_not_paid_again_by_another_payer`
+- `next_months_file_is_not_called_paid_for_having_last_months_references`
+- `no_line_of_a_long_file_with_no_name_is_taken_for_a_named_files`
+- `a_line_that_was_paid_outside_any_run_is_not_paid_again_by_another_payer`
+- `a_line_that_was_paid_outside_any_run_is_not_paid_again_with_all_its_cells_changed`

@@ -12,7 +12,7 @@ pub(crate) const CUT_SHORT: &str =
 const MAX_NAMED: usize = 20;
 
 /// The first few bad lines, and a count of the rest.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Flaws {
     first: BTreeSet<(u64, String)>,
     more: u64,

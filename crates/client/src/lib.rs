@@ -76,7 +76,7 @@ pub use kedge_api::{Error, Grant, Outcome, Progress, Scope, Stage, Token, TokenE
 pub use link::{Ask, Heard, Link, Pipe, Shortcut};
 pub use member::Member;
 pub use network::{ConnectError, Network, RELAY_WINDOW_BYTES};
-pub use payouts::{LegFate, Sight, payout_keys};
+pub use payouts::{BatchTag, Label, LegFate, Sight, payout_keys};
 pub use pipeline::{Event, EventKind, Events, Pipeline, Submission};
 pub use race::Race;
 pub use resolver::Resolver;

@@ -1,5 +1,6 @@
 //! Many payments from one account under one nonce, and following many at once.
 
+mod labels;
 mod unfinal;
 
 use std::time::Instant;
@@ -14,7 +15,11 @@ use kedge_service::{
     Reply, Request, Trace,
 };
 
-pub use self::unfinal::Sight;
+use self::labels::key_of_batch;
+pub use self::{
+    labels::{BatchTag, Label},
+    unfinal::Sight,
+};
 use crate::{Client, Member, access::Errand, boxed, network::Committee};
 
 /// Nobody resends these keys, so there are no terms to compare.
@@ -23,7 +28,8 @@ const NO_DIGEST: Digest = Digest::Short([0; 8]);
 /// The keys in `batch` that [`Client::pay_if_next`] made up. Those are payments by nonce all the same.
 pub fn payout_keys(batch: &Requests) -> impl Iterator<Item = ScopedKey> {
     let own = batch.requests.iter().filter(|it| it.id.scope == batch.lane.payer);
-    own.filter(|it| it.digest == NO_DIGEST).map(|it| it.id)
+    let last = key_of_batch(batch.lane);
+    own.filter(move |it| it.digest == NO_DIGEST || it.id == last).map(|it| it.id)
 }
 
 /// What came of one payment of [`Client::pay_if_next`].
@@ -50,20 +56,20 @@ impl Client {
         legs: &[Leg],
         owner: &SecretKey,
     ) -> Result<Vec<LegFate>, Error> {
-        self.pay_batch(None, next, (legs, &[]), owner).await
+        self.pay_batch(None, next, (legs, None), owner).await
     }
 
-    /// The same, with `metadata` for each payment, and only at the committee of `sight`. If the payer has
+    /// The same, with a `label`, and only at the committee of `sight`. If the payer has
     /// another, every leg is [unconfirmed](LegFate::Unconfirmed).
     #[boxed]
     pub async fn pay_in(
         &self,
         sight: Sight,
         next: OrderId,
-        (legs, metadata): (&[Leg], &[u8]),
+        (legs, label): (&[Leg], &Label),
         owner: &SecretKey,
     ) -> Result<Vec<LegFate>, Error> {
-        self.pay_batch(Some(sight), next, (legs, metadata), owner).await
+        self.pay_batch(Some(sight), next, (legs, Some(label)), owner).await
     }
 
     /// The metadata of the payment that left `debit`, if [`pay_in`](Self::pay_in) made it. It fails with
@@ -97,13 +103,13 @@ impl Client {
         &self,
         sight: Option<Sight>,
         next: OrderId,
-        (legs, metadata): (&[Leg], &[u8]),
+        (legs, label): (&[Leg], Option<&Label>),
         owner: &SecretKey,
     ) -> Result<Vec<LegFate>, Error> {
         // The nonce keeps the batch from running twice, so the keys need only be new.
         let new_key = |_| ScopedKey { scope: next.payer, key: Key(rand::random()) };
         let keys = legs.iter().map(new_key).collect();
-        let batch = &Batch { sight, next, legs, metadata, keys, owner };
+        let batch = &Batch { sight, next, legs, label, keys, owner };
         let start = Instant::now();
         let submit = |client: Self| async move {
             let home = Committee::Shard(client.shard_of(next.payer));
@@ -147,7 +153,7 @@ struct Batch<'a> {
     sight: Option<Sight>,
     next: OrderId,
     legs: &'a [Leg],
-    metadata: &'a [u8],
+    label: Option<&'a Label>,
     keys: Vec<ScopedKey>,
     owner: &'a SecretKey,
 }
@@ -182,18 +188,27 @@ impl Batch<'_> {
             let steps = [Step::Pay(leg)];
             KeyedRequest {
                 epoch,
-                metadata: self.metadata.into(),
+                metadata: self.label.map(|it| it.metadata.clone()).unwrap_or_default(),
                 ..KeyedRequest::new(id, NO_DIGEST, steps)
             }
         };
-        let requests = self.keys.iter().zip(self.legs).map(request).collect();
-        let requests = Requests { lane: self.next, seen: report.seen, requests };
-        let input = Signed::new(client.genesis().id(), requests, self.owner).into();
-        let Reply::Batch(answer) = member.submit_or_relay(&input, start).await? else {
-            return Err(Error::Unknown);
+        let sign = |is_versioned| {
+            let last = self.label.map(|it| it.last_request(self.next, is_versioned));
+            let payments = self.keys.iter().zip(self.legs).map(request);
+            let requests = payments.chain(last.map(|it| KeyedRequest { epoch, ..it })).collect();
+            let requests = Requests { lane: self.next, seen: report.seen, requests };
+            Signed::new(client.genesis().id(), requests, self.owner).into()
         };
-        Ok(match answer.ran.filter(|ran| ran.fates.len() == self.legs.len()) {
-            Some(ran) => ran.fates.iter().map(LegFate::of_request).collect(),
+        let reply = match member.submit_or_relay(&sign(true), start).await {
+            Err(Error::Refused(Refusal::NeedsUpgrade)) => {
+                member.submit_or_relay(&sign(false), start).await
+            }
+            reply => reply,
+        };
+        let Reply::Batch(answer) = reply? else { return Err(Error::Unknown) };
+        let count = self.legs.len() + usize::from(self.label.is_some());
+        Ok(match answer.ran.filter(|ran| ran.fates.len() == count) {
+            Some(ran) => ran.fates[..self.legs.len()].iter().map(LegFate::of_request).collect(),
             None => self.recall(&member).await,
         })
     }

@@ -160,6 +160,7 @@ fn a_line_that_differs_from_a_payment_by_spaces_is_refused_until_its_owner_says_
     for line in ["1,11,1,b", "1, 11, 1, b", "1,12,1,b", "1,12,2, b "] {
         refuse(&mut file(line), "1/0 has paid 1 to 11 as ` b `");
     }
+    refuse(&mut file("1,11,1,b\u{a0}"), "line 2: programs differ on where its reference begins");
     succeed(file("1,11,2,b").arg("--after-checking=1/1"));
     succeed(&mut file("1,11,2,b"));
 

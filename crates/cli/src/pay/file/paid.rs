@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::Client;
 use kedge_ledger::{AccountId, Nonce, Reference, Transfer};
 use kedge_service::Recorded;
@@ -10,6 +11,7 @@ use kedge_service::Recorded;
 use super::{
     Args,
     holds::Capture,
+    origins::{BLOCKS_AT_ONCE, Origin, UNNAMED},
     run::RunLines,
     strays::{Doubts, Strays, Unpaid},
 };
@@ -25,7 +27,11 @@ pub(super) struct Paid<'a> {
     exact: HashMap<[u8; 16], (&'a Payout, Vec<Payment>)>,
     /// The runs of those transfers.
     other_runs: HashMap<Nonce, Run>,
+    /// Whether a file with no name has made each of those transfers, as far as that is known.
+    by_unnamed_file: HashMap<Nonce, bool>,
     strays: Strays,
+    /// Whether a payment outside any run has paid a line, so that others may have been lines too.
+    was_paid_outside_runs: bool,
     /// Those of the file's references that a released hold has had.
     attested: HashSet<[u8; 16]>,
     /// The user has confirmed that the file repeats no order below this nonce.
@@ -48,6 +54,8 @@ impl<'a> Paid<'a> {
             run: RunLines::default(),
             exact: lines.iter().flat_map(references).collect(),
             other_runs: HashMap::new(),
+            by_unnamed_file: HashMap::new(),
+            was_paid_outside_runs: false,
             strays: Strays::new(checked_below),
             attested: HashSet::new(),
             checked_below,
@@ -70,11 +78,17 @@ impl<'a> Paid<'a> {
         }
     }
 
-    /// Notes a transfer that has taken the payer's money, and the `run` that its request names.
-    pub(super) fn add(&mut self, transfer: Transfer, recorded: Recorded, run: Option<Run>) {
+    /// Notes a transfer that has taken the payer's money, and the `origin` that its batch shows.
+    pub(super) fn add(&mut self, transfer: Transfer, recorded: Recorded, origin: Option<Origin>) {
         if let Some((_, line)) = self.sent.remove(&transfer.nonce).filter(|it| it.0 == transfer) {
             return self.run.add((transfer, recorded), Some(line));
         }
+        if let Some(origin) = &origin
+            && self.exact.contains_key(&transfer.reference.0)
+        {
+            self.by_unnamed_file.insert(transfer.nonce, *origin == Origin::Unnamed);
+        }
+        let run = if let Some(Origin::Run(run)) = origin { Some(run) } else { None };
         let Args { run: own, after, .. } = self.args;
         let named = own.iter().chain(after).find(|it| it.reference == transfer.reference);
         // With no name, a line can have a reference that only looks like a run's.
@@ -154,6 +168,28 @@ impl<'a> Paid<'a> {
         if self.attested.is_empty() { Ok(()) } else { self.strays.trace(client).await }
     }
 
+    /// For a file with a name, asks whether one without has sent the single payments that its lines match.
+    pub(super) async fn trace_singles(&mut self, client: &Client, lines: &[&Payout]) -> Result<()> {
+        if self.args.run.is_none() || self.exact.is_empty() {
+            return Ok(());
+        }
+        let outside = lines.iter().filter(|it| self.run.find(it).is_none());
+        let matched = outside.filter_map(|it| self.find_by_reference(it).ok().flatten());
+        let matched = Vec::from_iter(matched.filter(|(it, _)| {
+            !self.other_runs.contains_key(&it.nonce) && !self.captured.contains_key(&it.nonce)
+        }));
+        self.was_paid_outside_runs = !matched.is_empty();
+        let unknown =
+            matched.iter().filter(|(it, _)| !self.by_unnamed_file.contains_key(&it.nonce));
+        let ask = async |&(it, recorded): &Payment| {
+            anyhow::Ok((it.nonce, client.was_salted(recorded, Some(UNNAMED)).await?))
+        };
+        let found: Vec<_> =
+            stream::iter(unknown).map(ask).buffer_unordered(BLOCKS_AT_ONCE).try_collect().await?;
+        self.by_unnamed_file.extend(found);
+        Ok(())
+    }
+
     /// Takes account of all that has been noted. It must come before any question.
     pub(super) fn settle(&mut self, payouts: &[&Payout]) {
         let mut run = std::mem::take(&mut self.run);
@@ -182,6 +218,13 @@ impl<'a> Paid<'a> {
         }
         let Some((paid, recorded)) = self.find_by_reference(payout)? else { return Ok(None) };
         let id = paid.id();
+        ensure!(
+            self.args.run.is_none()
+                || self.captured.contains_key(&paid.nonce)
+                || self.by_unnamed_file.get(&paid.nonce) != Some(&true),
+            "{id} has paid this reference for a file with no name. If that was this line, take it out, \
+             or pay this file with no --run. If it is due again, add --reuse-references"
+        );
         // A capture is no earlier file's line, so it can only be this one.
         ensure!(
             !self.strays.is_cleared(paid.nonce) || self.captured.contains_key(&paid.nonce),
@@ -202,7 +245,7 @@ impl<'a> Paid<'a> {
     /// Fails if the run has a payment with no line, and adds the others that may be `unpaid` lines to `doubts`.
     /// Those are the lines of all payers, since a line's payer can be changed.
     pub(super) fn doubt(&self, unpaid: &Unpaid, doubts: &mut Doubts) -> Result<()> {
-        self.strays.doubt(unpaid, self.args.run.is_some(), doubts);
+        self.strays.doubt(unpaid, (self.args.run.is_some(), self.was_paid_outside_runs), doubts);
         self.run.ensure_unchanged(self.checked_below)
     }
 

@@ -1,14 +1,25 @@
 //! Finds a line that was paid by a payer which the file no longer names. Only its payee's statement shows that.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, HashMap},
+    rc::Rc,
+};
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Error};
-use kedge_ledger::{AccountId, Delivery, Receipt, Record, Reference, Transfer};
-use kedge_service::{Refusal, Selection};
+use kedge_ledger::{AccountId, Delivery, Nonce, Receipt, Record, Reference, Timestamp, Transfer};
+use kedge_service::{MAX_PAGE, Refusal, Selection};
 
-use super::{Options, STATEMENTS_AT_ONCE, origins::run_of, payer::Payers, strays::describe};
+use tokio::sync::OnceCell;
+
+use super::{
+    Options, STATEMENTS_AT_ONCE,
+    origins::{Origin, Origins},
+    payer::Payers,
+    strays::describe,
+};
 use crate::{output, pay::read::Payout, target::Connection};
 
 /// If no line is paid, all the paid lines' payers would have had to change. So many payees then stand for
@@ -27,6 +38,9 @@ pub(super) async fn ensure_no_other_payer(
     payers: &Payers<'_>,
     (unpaid, has_begun): (&[&Payout], bool),
 ) -> Result<()> {
+    if unpaid.is_empty() {
+        return Ok(());
+    }
     let (mut payees, mut lines) = (Vec::new(), HashMap::<_, Vec<_>>::new());
     for it in unpaid {
         let of_payee = lines.entry(it.request.payee).or_default();
@@ -57,9 +71,14 @@ pub(super) async fn ensure_no_other_payer(
 
     // The newest payment of a payer comes first, so that one confirmation covers them all.
     let found = BTreeMap::from_iter(found.into_iter().map(|it| (it.id(), it)));
+    let pieces = Pieces::default();
     let judge = async |paid: Transfer| {
         let is_exact = lines[&paid.payee].iter().any(|it| it.reference == paid.reference);
-        anyhow::Ok(may_be_of_file(connection, options, paid, is_exact).await?.map(|it| (paid, it)))
+        anyhow::Ok(
+            may_be_of_file(connection, options, &pieces, (paid, is_exact))
+                .await?
+                .map(|it| (paid, it)),
+        )
     };
     let judged = stream::iter(found.into_values().rev()).map(judge).buffered(STATEMENTS_AT_ONCE);
     let Some((paid, origin)) =
@@ -75,7 +94,7 @@ pub(super) async fn ensure_no_other_payer(
     bail!(
         "nothing was sent: {}, and account {payer} is no payer of this file. If a paid line's payer \
          has been changed, put it back. {advice}",
-        describe(&paid, options.args.run.as_ref().filter(|_| origin == Origin::ThisRun))
+        describe(&paid, options.args.run.as_ref().filter(|_| origin == Likely::ThisRun))
     )
 }
 
@@ -102,7 +121,7 @@ async fn newest_credits(client: &Client, payee: AccountId, limit: usize) -> Resu
 }
 
 #[derive(PartialEq)]
-enum Origin {
+enum Likely {
     ThisRun,
     /// No run is known to have made it.
     Unnamed,
@@ -113,27 +132,53 @@ enum Origin {
 async fn may_be_of_file(
     connection: &Connection,
     options: &Options<'_>,
-    paid: Transfer,
-    is_exact: bool,
-) -> Result<Option<Origin>> {
+    pieces: &Pieces,
+    (paid, is_exact): (Transfer, bool),
+) -> Result<Option<Likely>> {
     let (client, args) = (&connection.client, options.args);
     let key = connection.key(paid.payer, options.key)?.public();
     let account = client.account(paid.payer).await?.filter(|it| it.owner == key);
     if account.is_none_or(|it| paid.nonce < args.checked_below(paid.payer, it.nonce)) {
         return Ok(None);
     }
-    let Some(run) = &args.run else { return Ok(Some(Origin::Unnamed)) };
+    let Some(run) = &args.run else { return Ok(Some(Likely::Unnamed)) };
     if run.reference == paid.reference {
-        return Ok(Some(Origin::ThisRun));
+        return Ok(Some(Likely::ThisRun));
     }
-    let found = match client.order(paid.id()).await {
-        Ok(Some(debit)) => run_of(client, &debit).await,
-        other => other.map(|_| None),
-    };
-    match found {
-        Ok(None) | Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {
-            Ok(is_exact.then_some(Origin::Unnamed))
+    match pieces.origin_of(client, paid).await {
+        Ok(Some(Origin::Run(found))) => Ok((found == *run).then_some(Likely::ThisRun)),
+        Ok(_) | Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {
+            Ok(is_exact.then_some(Likely::Unnamed))
         }
-        found => Ok((found?.as_ref() == Some(run)).then_some(Origin::ThisRun)),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// The origins of all that a payer has paid at one instant, and so of a whole batch. Each is read once.
+#[derive(Default)]
+struct Pieces(RefCell<BTreeMap<(AccountId, Timestamp), Rc<Piece>>>);
+
+type Piece = OnceCell<HashMap<Nonce, Origin>>;
+
+impl Pieces {
+    async fn origin_of(&self, client: &Client, paid: Transfer) -> Result<Option<Origin>, Error> {
+        let Some(debit) = client.order(paid.id()).await? else { return Ok(None) };
+        let (payer, time) = (paid.payer, debit.time);
+        let read = async || {
+            let before = Timestamp(time.0.saturating_add(1));
+            let selection =
+                Selection { newest_first: false, since: Some(time), before: Some(before) };
+            let (mut from, mut lines) = (selection.start(), Vec::new());
+            loop {
+                let page = client.selected_statement(payer, selection, from, MAX_PAGE).await?;
+                lines.extend(page.items);
+                if !page.more {
+                    return Origins::default().read(client, (payer, &lines), |_| false).await;
+                }
+                from = page.next;
+            }
+        };
+        let piece = self.0.borrow_mut().entry((payer, time)).or_default().clone();
+        Ok(piece.get_or_try_init(read).await?.get(&paid.nonce).cloned())
     }
 }

@@ -8,11 +8,14 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
-use kedge_client::{Client, Error, Fate, LegFate, Progress};
+use kedge_client::{Client, Error, Fate, Label, LegFate, Progress};
 use kedge_ledger::{Decline, Leg, MAX_BATCH, MAX_REQUESTS_BYTES, Transfer};
 use kedge_service::{MAX_BULK, Recorded};
 
-use super::payer::{Payer, sign};
+use super::{
+    origins::label_of,
+    payer::{Payer, sign},
+};
 use crate::{
     output,
     pay::read::{Payout, Request, Run},
@@ -23,8 +26,8 @@ const MIN_BATCH_LINES: usize = 16;
 /// From so many lines on, a file is sent in batches of any size. A line by itself takes a signature and
 /// several questions.
 const LARGE_FILE_LINES: usize = 1000;
-/// The batch's own nonce counts towards its limit.
-const MAX_BATCH_LINES: usize = MAX_BATCH - 1;
+/// The batch's own nonce counts towards its limit, and the request with its label counts twice.
+const MAX_BATCH_LINES: usize = MAX_BATCH - 3;
 /// What a line takes up in a batch at most, apart from its run's name.
 const LINE_BYTES: usize = 96;
 /// How often a payer's statement is read anew while none of its lines ends.
@@ -53,8 +56,7 @@ pub(super) struct Pace {
     /// The window of the sender that has sent last. The next payer need not begin with single lines.
     window: Cell<usize>,
     min_batch_lines: usize,
-    /// What each line of a batch carries.
-    metadata: Vec<u8>,
+    label: Label,
     /// How long a sender that has failed waits to hear whether its shard has lost blocks.
     patience: Duration,
 }
@@ -67,8 +69,8 @@ impl Pace {
             None if lines < LARGE_FILE_LINES => MIN_BATCH_LINES,
             None => 2,
         };
-        let metadata = run.map(Run::metadata).unwrap_or_default();
-        Self { window: Cell::new(1), min_batch_lines, metadata, patience: timeout / 4 }
+        let label = label_of(run);
+        Self { window: Cell::new(1), min_batch_lines, label, patience: timeout / 4 }
     }
 }
 
@@ -104,7 +106,7 @@ impl<'a> Sender<'a> {
             ended: Vec::new(),
             window,
             max_window: MAX_BATCH_LINES
-                .min(MAX_REQUESTS_BYTES as usize / (LINE_BYTES + pace.metadata.len())),
+                .min(MAX_REQUESTS_BYTES as usize / (LINE_BYTES + pace.label.metadata.len()) - 2),
             min_batch_lines: pace.min_batch_lines,
         }
     }
@@ -216,7 +218,7 @@ impl<'a> Sender<'a> {
             transfer.reference = run.reference;
             self.payer.paid.expect(transfer, payout);
         }
-        let orders = sign(self.client, transfer, &self.payer.key);
+        let orders = sign(self.client, transfer, &self.payer);
         let fate = self.client.submit_in(self.payer.sight, orders).await;
         let earlier = match &fate {
             Fate::Conflict(_) | Fate::Lookalike(_) => {
@@ -241,8 +243,7 @@ impl<'a> Sender<'a> {
         self.announce(payouts, true);
         let legs = Vec::from_iter(payouts.iter().map(|it| leg(it.request)));
         let (next, Payer { sight, key, .. }) = (self.payer.next(), &self.payer);
-        let fates = match self.client.pay_in(*sight, next, (&legs, &self.pace.metadata), key).await
-        {
+        let fates = match self.client.pay_in(*sight, next, (&legs, &self.pace.label), key).await {
             Ok(fates) => fates,
             Err(Error::Unknown) => bail!("batch {next} got no answer"),
             Err(refusal) => return Ok(self.give_way(payouts, refusal)),

@@ -129,8 +129,14 @@ impl Strays {
     }
 
     /// Adds those that may be one of the `unpaid` lines. An edit can change a line's payee or its amount.
-    /// A file with no name can have lost both, since nothing says which payments were its own.
-    pub(super) fn doubt(&self, unpaid: &Unpaid, is_named: bool, doubts: &mut Doubts) {
+    /// A file with no name can have lost both, since nothing says which payments were its own. So can one
+    /// that has a name now, and has been paid outside any run before.
+    pub(super) fn doubt(
+        &self,
+        unpaid: &Unpaid,
+        (is_named, was_paid_outside_runs): (bool, bool),
+        doubts: &mut Doubts,
+    ) {
         let mut cleared_below = Nonce(0);
         for (paid, run) in self.all.values().rev() {
             if paid.nonce < cleared_below {
@@ -139,7 +145,8 @@ impl Strays {
             let (payees, amounts) =
                 if self.is_by_key(paid.nonce) { &unpaid.unattested } else { &unpaid.all };
             let shares_term = payees.contains(&paid.payee) || amounts.contains(&paid.amount);
-            if payees.is_empty() || (is_named && !shares_term) {
+            let may_be_own = !is_named || (was_paid_outside_runs && run.is_none());
+            if payees.is_empty() || !(shares_term || may_be_own) {
                 continue;
             }
             doubts.example.get_or_insert_with(|| describe(paid, run.as_ref()));

@@ -1,6 +1,9 @@
 //! The 16 bytes under which the ledger knows a payment's reference, or a file's run.
 
-use std::sync::Arc;
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
 
 use anyhow::{Result, ensure};
 use kedge_ledger::{Reference, Tag};
@@ -23,10 +26,10 @@ pub(in crate::pay) fn parse_reference(text: &str) -> Result<Reference> {
 }
 
 /// The name that a file is paid under. The ledger has it as the metadata of each payment.
-#[derive(Clone, Debug, derive_more::Display)]
-#[display("{name}")]
+#[derive(Clone, Debug)]
 pub(in crate::pay) struct Run {
-    name: Arc<str>,
+    /// An index has only the hash of a long name, so another run's is read only when it must be shown.
+    name: Arc<OnceLock<String>>,
     /// A payment with this reference is the run's too.
     pub(in crate::pay) reference: Reference,
 }
@@ -34,6 +37,12 @@ pub(in crate::pay) struct Run {
 impl PartialEq for Run {
     fn eq(&self, other: &Self) -> bool {
         self.reference == other.reference
+    }
+}
+
+impl fmt::Display for Run {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(self.name.get().map_or("<its name is in your books>", String::as_str))
     }
 }
 
@@ -46,11 +55,28 @@ impl Run {
             "a run's name is one line of up to {MAX_LENGTH} characters"
         );
         let text = format!("run/{name}");
-        Ok(Self { name: name.into(), reference: text.parse().unwrap_or_else(|_| hash(&text)) })
+        Ok(Self {
+            name: Arc::new(String::from(name).into()),
+            reference: text.parse().unwrap_or_else(|_| hash(&text)),
+        })
     }
 
     pub(in crate::pay) fn metadata(&self) -> Vec<u8> {
-        json!({ "run": *self.name }).to_string().into()
+        json!({ "run": self.to_string() }).to_string().into()
+    }
+
+    /// The run with this `reference`, which may not show its name.
+    pub(in crate::pay) fn with_reference(reference: Reference) -> Self {
+        Self::in_reference(&reference).unwrap_or(Self { name: Arc::default(), reference })
+    }
+
+    pub(in crate::pay) fn has_name(&self) -> bool {
+        self.name.get().is_some()
+    }
+
+    /// Gives it and its clones the name of `same`.
+    pub(in crate::pay) fn take_name(&self, same: &Self) {
+        self.name.get_or_init(|| same.to_string());
     }
 
     pub(in crate::pay) fn in_metadata(metadata: &[u8]) -> Option<Self> {

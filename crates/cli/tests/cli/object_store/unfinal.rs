@@ -181,7 +181,12 @@ fn what_was_signed_in_sight_of_a_lost_order_is_not_sent_after_another() {
         runtime.block_on(client.submit_in(seen, order)),
         Fate::Refused(Refusal::Moving.into())
     );
-    let fates = runtime.block_on(client.pay_in(seen, again.id(), (&[leg(2, 6, 5)], &[]), &key));
+    let fates = runtime.block_on(client.pay_in(
+        seen,
+        again.id(),
+        (&[leg(2, 6, 5)], &Default::default()),
+        &key,
+    ));
     assert_eq!(fates, Ok(vec![LegFate::Unconfirmed]));
     assert_eq!(dev.ask("balance 2")["accounts"][0]["nonce"], 1);
 }

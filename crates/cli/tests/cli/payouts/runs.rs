@@ -13,7 +13,8 @@ use crate::{
 
 /// References as they were paid, and as an editor, a spreadsheet or a code page has left them. The last has
 /// nothing of the first.
-const SPELLINGS: [(&str, &str); 7] = [
+const SPELLINGS: [(&str, &str); 8] = [
+    ("a b", "a\u{a0}b"),
     ("Invoice 4711 ACME Ltd", "Invoice 4711 Acme Ltd"),
     ("202701310000004711", "2.02701310000005E+017"),
     ("Mon Jan 31", "01/31/27"),
@@ -137,7 +138,8 @@ fn next_months_file_is_not_called_paid_for_having_last_months_references() {
         table(&dev, &format!("{payer};1{payer};5;417\n{payer};2{payer};6;418"), flags)
     };
     succeed(&mut staff(1, ""));
-    refuse(&mut staff(1, "--run feb --after-checking=1/2"), "you have confirmed");
+    refuse(&mut staff(1, "--run feb"), "1/0 has paid this reference for a file with no name");
+    refuse(&mut staff(1, "--run feb --after-checking=1/2"), "for a file with no name");
     refuse(&mut staff(1, "--after-checking=1/2"), "you have confirmed");
     succeed(&mut staff(1, "--run feb --after-checking=1/2 --reuse-references"));
     for flags in ["", "--run mar", "--run mar --after feb"] {
@@ -147,17 +149,74 @@ fn next_months_file_is_not_called_paid_for_having_last_months_references() {
     succeed(&mut staff(2, "--run jan"));
     refuse(&mut staff(2, ""), "has paid this reference in the run `jan`");
 
-    succeed(&mut staff(3, ""));
+    dev.ask("pay 3 13 5 --reference 417");
+    dev.ask("pay 3 23 6 --reference 418");
     succeed(&mut table(&dev, "3;4;7;bonus", "--run bonus"));
     refuse(&mut staff(3, "--run feb --after bonus"), "you have confirmed");
     assert_eq!([11, 12, 13].map(|it| balance(&dev, it) - BALANCE), [10, 5, 5]);
 }
 
-/// 4a168be5 paid a run's texts outside any run, as a file with no name does.
+/// The first few lines of such a file go singly, and the others in batches.
+#[test]
+fn no_line_of_a_long_file_with_no_name_is_taken_for_a_named_files() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let lines = Vec::from_iter((1..=100).map(|n| format!("1;{};{n};{n:06}", 10 + n % 10)));
+    for paid_now in [100, 0] {
+        let results = succeed(&mut table(&dev, &lines.join("\n"), ""));
+        assert_eq!(results.matches(",false,credited").count(), paid_now);
+    }
+    for line in [&lines[0], &lines[99]] {
+        refuse(&mut table(&dev, line, "--run feb"), "for a file with no name");
+    }
+    refuse(&mut table(&dev, &lines.join("\n").replace(";000", ";"), ""), "with --run NAME");
+    assert_paid_once(&dev, 100);
+}
+
+/// A single payment leaves the same record as a line that an earlier release has paid.
+#[test]
+fn a_line_that_was_paid_outside_any_run_is_not_paid_again_with_all_its_cells_changed() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let digits = format!("{:0<32}", "62");
+    for (n, reference) in (1..).zip([&digits, "=A1", "000417", "2027-01-31"]) {
+        dev.ask(&format!("pay 1 {} {n} --reference {reference}", 10 + n));
+    }
+    let paid = format!("1;11;1;{digits}\n1;12;2;=A1\n1;13;3;000417\n1;14;4;2027-01-31");
+    for flags in ["", "--run jan"] {
+        assert_eq!(succeed(&mut table(&dev, &paid, flags)).matches(",true,credited").count(), 4);
+        for (old, saved, nonce) in [
+            (&digits[..], "6.2E+31", 0),
+            ("12;2;=A1", "19;9;payer", 1),
+            ("13;3;000417", "19;9;417", 2),
+            ("2027-01-31", "46418", 3),
+        ] {
+            let mut again = table(&dev, &paid.replace(old, saved), flags);
+            refuse(&mut again, &format!("1/{nonce} has paid"));
+        }
+    }
+    assert_paid_once(&dev, 4);
+}
+
+#[test]
+fn a_runs_line_that_has_come_back_is_paid_once_more_however_it_is_spelled() {
+    let dev = Dev::with_teller(&["--shards", "2"]);
+    let jan = |lines| table(&dev, lines, "--run jan");
+    dev.ask(&format!("account max 11 {BALANCE}"));
+    let first = run(&mut jan("2;11;5;a\n2;12;6;b"));
+    assert!(first.code == 3 && first.said.contains(",returned"), "{}", first.said);
+
+    dev.ask(&format!("account max 11 {}", 2 * BALANCE));
+    for (lines, paid_now) in [("2;11;5;A\n2;12;6;B", 1), ("2;11;5;a\n2;12;6;B", 0)] {
+        assert_eq!(succeed(&mut jan(lines)).matches(",false,credited").count(), paid_now);
+    }
+    assert_eq!([11, 12].map(|it| balance(&dev, it) - BALANCE), [5, 6]);
+}
+
+/// 4a168be5 paid a run's texts outside any run, as single payments are.
 #[test]
 fn a_line_that_was_paid_outside_any_run_is_not_paid_again_by_another_payer() {
     let dev = Dev::start(&["--shards", "1"]);
-    succeed(&mut table(&dev, "1;11;5;inv-a\n2;12;6;inv-b", ""));
+    dev.ask("pay 1 11 5 --reference inv-a");
+    dev.ask("pay 2 12 6 --reference inv-b");
     let edited = |flags| table(&dev, "3;11;5;inv-a\n2;12;6;inv-b", flags);
     refuse(&mut edited("--run jan"), "as `inv-a`, and account 1 is no payer of this file");
     assert_eq!(balance(&dev, 11), BALANCE + 5);
@@ -192,7 +251,8 @@ fn a_payment_outside_any_run_holds_a_like_line_back_until_it_is_checked() {
     for edited in ["1;11;9;417", "1;19;1;417"] {
         refuse(&mut table(&dev, edited, "--run jan"), "add --after-checking=1/1");
     }
-    succeed(&mut table(&dev, "1;11;1;000417\n1;13;3;c", "--run jan"));
+    refuse(&mut table(&dev, "1;11;1;000417\n1;13;3;c", "--run jan"), "add --after-checking=1/2");
+    succeed(&mut table(&dev, "1;13;3;c", "--run jan"));
     let next = |flags| table(&dev, "1;12;4;d", &format!("--run feb {flags}"));
     for flags in ["", "--after-checking=1/1", "--after-checking=1/50"] {
         refuse(&mut next(flags), "add --after-checking=1/2");
