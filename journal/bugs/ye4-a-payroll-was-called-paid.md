@@ -17,7 +17,7 @@
 - Where the confirmation and the reference disagree, the line is refused. To believe the confirmation could pay it twice. A hold's capture still counts as paid.
 - A file with no name asks for the runs of the earlier payments that have its references. Any one of them in a run refuses the line.
 - A file with no name [labels its payments](../decisions/841-a-batch-ends-with-its-label.md), and a named file refuses a line that one of them matches.
-- A named file that has a line paid outside any run is held back by every stray outside any run, as one with no name is.
+- A stray between two payments that have paid a named file's lines outside any run holds the file back, whatever its terms. It may be a line whose every cell has changed. To count all strays was tried, and refused a grown file of 4a168be5.
 - The search also takes a payment outside any run that has a line's very reference.
 
 ## Cost

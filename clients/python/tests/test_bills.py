@@ -1,6 +1,7 @@
 """A program that pays by nonce, and has saved nothing, finds its bill by the reference."""
 
 import json
+from subprocess import CalledProcessError
 from typing import Any
 
 import pytest
@@ -30,7 +31,9 @@ def test_a_payment_by_key_pays_a_bill_and_no_other_transfer_with_its_terms(bank)
     client, payer = bank.client, 10
     bank.ledger.kedge("transfer", "pay", payer, 3, 5, "--reference", "rent")
     bank.ledger.kedge("account", "rekey", payer, "--owner", bank.key.public)
-    bill = client.transfer_for(kedge.Transfer(payer=payer, nonce=0, payee=3, amount=5, reference="rent"))
+    bill = client.transfer_for(
+        kedge.Transfer(payer=payer, nonce=0, payee=3, amount=5, reference="rent")
+    )
     saved = kedge.Transfer.model_validate_json(bill.model_dump_json())
     [paid] = client.submit(client.sign(bank.key, saved))
     assert (paid.state, paid.is_final, paid.replayed) == ("credited", True, True)
@@ -80,10 +83,11 @@ def test_a_hold_that_has_changed_pays_its_bill_only_by_a_capture(bank: Any) -> N
     assert (paid.nonce, paid.payee, paid.amount) == (client.account(12).nonce - 1, 2, 50)
 
 
-def test_a_hold_whose_capture_came_back_leaves_its_reference_unpaid(bank):
+def test_a_hold_whose_capture_came_back_leaves_its_reference_unpaid(bank, capfd):
     bill = kedge.Transfer(payer=8, nonce=0, payee=9, amount=50, reference="inv-1")
     placed = bank.ledger.kedge("hold", "place", 8, 9, 50, "--reference", "inv-1", "--json")
     bank.ledger.kedge("account", "close", 9)
-    with pytest.raises(Exception, match="exit status 3"):
+    with pytest.raises(CalledProcessError, match="exit status 3"):
         bank.ledger.kedge("hold", "capture", json.loads(placed)["id"])
+    assert "money has come back" in capfd.readouterr().err
     assert bank.client.transfer_for(bill).nonce == bank.client.account(8).nonce

@@ -84,6 +84,25 @@ impl Client {
         }
     }
 
+    /// The lines of `account` that have this very `time`, oldest first. A batch has one time.
+    #[boxed]
+    pub async fn lines_of_instant(
+        &self,
+        account: AccountId,
+        time: Timestamp,
+    ) -> Result<Vec<Line>, Error> {
+        let before = Some(Timestamp(time.0.saturating_add(1)));
+        let selection = Selection { newest_first: true, since: Some(time), before };
+        let mut lines = Vec::new();
+        let keep = |line: &Line| {
+            lines.push(*line);
+            ControlFlow::<()>::Continue(())
+        };
+        self.search_back(account, selection, keep).await?;
+        lines.reverse();
+        Ok(lines)
+    }
+
     pub(crate) async fn request_behind(&self, it: &Recorded) -> Result<Option<Executed>, Error> {
         let query = Query::Requests { height: it.place.height, indexes: vec![it.place.index] };
         let accept = |reply| match reply {

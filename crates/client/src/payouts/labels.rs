@@ -112,3 +112,17 @@ fn tag_of(start: &Recorded, statuses: &[KeyStatus]) -> Option<BatchTag> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{AccountId, Nonce};
+
+    use super::*;
+
+    #[test]
+    fn the_key_of_a_batchs_label_never_changes() {
+        let lane = OrderId { payer: AccountId::TREASURY, nonce: Nonce(0x0107) };
+        let key = Key::of(b"\0payout-batch\x07\x01\0\0\0\0\0\0");
+        assert_eq!(key_of_batch(lane), ScopedKey { scope: lane.payer, key });
+    }
+}

@@ -1,6 +1,9 @@
 //! Which of a payer's lines its statement shows to be paid, or perhaps paid.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    ops::Range,
+};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -30,8 +33,8 @@ pub(super) struct Paid<'a> {
     /// Whether a file with no name has made each of those transfers, as far as that is known.
     by_unnamed_file: HashMap<Nonce, bool>,
     strays: Strays,
-    /// Whether a payment outside any run has paid a line, so that others may have been lines too.
-    was_paid_outside_runs: bool,
+    /// From the first to the last payment outside any run that has paid a line.
+    outside_runs: Range<Nonce>,
     /// Those of the file's references that a released hold has had.
     attested: HashSet<[u8; 16]>,
     /// The user has confirmed that the file repeats no order below this nonce.
@@ -55,7 +58,7 @@ impl<'a> Paid<'a> {
             exact: lines.iter().flat_map(references).collect(),
             other_runs: HashMap::new(),
             by_unnamed_file: HashMap::new(),
-            was_paid_outside_runs: false,
+            outside_runs: Range::default(),
             strays: Strays::new(checked_below),
             attested: HashSet::new(),
             checked_below,
@@ -178,7 +181,8 @@ impl<'a> Paid<'a> {
         let matched = Vec::from_iter(matched.filter(|(it, _)| {
             !self.other_runs.contains_key(&it.nonce) && !self.captured.contains_key(&it.nonce)
         }));
-        self.was_paid_outside_runs = !matched.is_empty();
+        let nonces = || matched.iter().map(|(it, _)| it.nonce);
+        self.outside_runs = nonces().min().unwrap_or_default()..nonces().max().unwrap_or_default();
         let unknown =
             matched.iter().filter(|(it, _)| !self.by_unnamed_file.contains_key(&it.nonce));
         let ask = async |&(it, recorded): &Payment| {
@@ -245,7 +249,7 @@ impl<'a> Paid<'a> {
     /// Fails if the run has a payment with no line, and adds the others that may be `unpaid` lines to `doubts`.
     /// Those are the lines of all payers, since a line's payer can be changed.
     pub(super) fn doubt(&self, unpaid: &Unpaid, doubts: &mut Doubts) -> Result<()> {
-        self.strays.doubt(unpaid, (self.args.run.is_some(), self.was_paid_outside_runs), doubts);
+        self.strays.doubt(unpaid, (self.args.run.is_some(), &self.outside_runs), doubts);
         self.run.ensure_unchanged(self.checked_below)
     }
 

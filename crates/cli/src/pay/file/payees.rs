@@ -10,7 +10,7 @@ use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Error};
 use kedge_ledger::{AccountId, Delivery, Nonce, Receipt, Record, Reference, Timestamp, Transfer};
-use kedge_service::{MAX_PAGE, Refusal, Selection};
+use kedge_service::{Refusal, Selection};
 
 use tokio::sync::OnceCell;
 
@@ -165,18 +165,8 @@ impl Pieces {
         let Some(debit) = client.order(paid.id()).await? else { return Ok(None) };
         let (payer, time) = (paid.payer, debit.time);
         let read = async || {
-            let before = Timestamp(time.0.saturating_add(1));
-            let selection =
-                Selection { newest_first: false, since: Some(time), before: Some(before) };
-            let (mut from, mut lines) = (selection.start(), Vec::new());
-            loop {
-                let page = client.selected_statement(payer, selection, from, MAX_PAGE).await?;
-                lines.extend(page.items);
-                if !page.more {
-                    return Origins::default().read(client, (payer, &lines), |_| false).await;
-                }
-                from = page.next;
-            }
+            let lines = client.lines_of_instant(payer, time).await?;
+            Origins::default().read(client, (payer, &lines), |_| false).await
         };
         let piece = self.0.borrow_mut().entry((payer, time)).or_default().clone();
         Ok(piece.get_or_try_init(read).await?.get(&paid.nonce).cloned())

@@ -7,7 +7,10 @@
 //! edit has made that of another. An edit of a copy can still have made another of it. But no file pays by
 //! key, so only payments by nonce hold such a line back.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, btree_map::Entry},
+    ops::Range,
+};
 
 use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
@@ -130,11 +133,11 @@ impl Strays {
 
     /// Adds those that may be one of the `unpaid` lines. An edit can change a line's payee or its amount.
     /// A file with no name can have lost both, since nothing says which payments were its own. So can one
-    /// that has a name now, and has been paid outside any run before.
+    /// with a name, for a payment amid those that have paid its lines `outside_runs`.
     pub(super) fn doubt(
         &self,
         unpaid: &Unpaid,
-        (is_named, was_paid_outside_runs): (bool, bool),
+        (is_named, outside_runs): (bool, &Range<Nonce>),
         doubts: &mut Doubts,
     ) {
         let mut cleared_below = Nonce(0);
@@ -145,7 +148,7 @@ impl Strays {
             let (payees, amounts) =
                 if self.is_by_key(paid.nonce) { &unpaid.unattested } else { &unpaid.all };
             let shares_term = payees.contains(&paid.payee) || amounts.contains(&paid.amount);
-            let may_be_own = !is_named || (was_paid_outside_runs && run.is_none());
+            let may_be_own = !is_named || (run.is_none() && outside_runs.contains(&paid.nonce));
             if payees.is_empty() || !(shares_term || may_be_own) {
                 continue;
             }

@@ -251,8 +251,7 @@ fn a_payment_outside_any_run_holds_a_like_line_back_until_it_is_checked() {
     for edited in ["1;11;9;417", "1;19;1;417"] {
         refuse(&mut table(&dev, edited, "--run jan"), "add --after-checking=1/1");
     }
-    refuse(&mut table(&dev, "1;11;1;000417\n1;13;3;c", "--run jan"), "add --after-checking=1/2");
-    succeed(&mut table(&dev, "1;13;3;c", "--run jan"));
+    succeed(&mut table(&dev, "1;11;1;000417\n1;13;3;c", "--run jan"));
     let next = |flags| table(&dev, "1;12;4;d", &format!("--run feb {flags}"));
     for flags in ["", "--after-checking=1/1", "--after-checking=1/50"] {
         refuse(&mut next(flags), "add --after-checking=1/2");
