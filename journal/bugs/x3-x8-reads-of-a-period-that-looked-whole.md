@@ -12,11 +12,11 @@ Both answers were as the manual described them, but neither said which of the ma
 
 ## Fix
 
-A statement with `before` has `is_closed`, which is asked before its lines are read. Balances at a time have `whole_before_us`. CSV and the command's output show neither.
+A statement with `before` has `is_closed`, which is asked before its lines are read. Balances at a time have `whole_before_us`. `kedge statement` and `kedge balance` show both. CSV has no place for a flag, so that of a period which has ended is unavailable until the period is closed. For a period that has not ended, the file's name or stderr says so.
 
 ## Cost
 
-One more question to the account's shard for each page with `before`, and to every shard for balances at a time.
+One more question to the account's shard for each page with `before`, and to every shard for balances at a time. While three of a shard's clocks are slow, the last period has no CSV.
 
 ## Tests
 

@@ -11,6 +11,7 @@ from typing import Any
 
 import pytest
 from ledger import KEDGE, ROOT, Ledger, eventually
+from requests import Response
 
 FLAGS = ["--shards", "1", "--no-teller"]
 SetClocks = Callable[[int], None]
@@ -44,6 +45,10 @@ def ask(ledger: Ledger, line: str) -> Any:
     return json.loads(ledger.kedge(*line.split(), "--json", "--timeout", 100))
 
 
+def instant(time_us: int) -> datetime:
+    return datetime.fromtimestamp(0, UTC) + timedelta(microseconds=time_us)
+
+
 def has_alarm(ledger: Ledger) -> bool:
     return "time of statements" in json.dumps(ledger.status())
 
@@ -56,7 +61,7 @@ def test_balances_at_a_time_say_up_to_when_they_have_every_record(ledger: Ledger
     times = [it["record"]["time_us"] for it in lines]
 
     def balances_before(end_us: int) -> Any:
-        end = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=end_us)
+        end = instant(end_us)
         answer = ledger.post("/v1/balances", {"accounts": [4], "before": end.isoformat()}).json()
         return "whole_before_us" in answer and answer
 
@@ -64,6 +69,9 @@ def test_balances_at_a_time_say_up_to_when_they_have_every_record(ledger: Ledger
         answer = eventually(partial(balances_before, end_us))
         paid = int(answer["standings"][0]["balance"]) - int(lines[0]["balance"]) + 1
         assert answer["whole_before_us"] == min([end_us, *times[paid:]])
+        by_command = ask(ledger, f"balance 4 --before {instant(end_us).isoformat()}")
+        whole_ms = answer["whole_before_us"] // 1000
+        assert datetime.fromisoformat(by_command["whole_before"]) == instant(whole_ms * 1000)
 
 
 def test_a_closed_period_outlasts_slow_and_fast_clocks_and_the_operator_ends_a_fast_spell(
@@ -83,16 +91,38 @@ def test_a_closed_period_outlasts_slow_and_fast_clocks_and_the_operator_ends_a_f
         page = ledger.get("/v1/accounts/1/statement", params={"before": time.isoformat()})
         return page.json().get("is_closed")
 
+    def csv(time: datetime) -> Response:
+        response: Response = ledger.get(
+            "/v1/accounts/1/statement.csv", params={"before": time.isoformat()}
+        )
+        return response
+
+    def statement(time: datetime, *flags: str) -> subprocess.CompletedProcess[str]:
+        command = [KEDGE, "statement", "1", "--before", time.isoformat(), *flags]
+        cluster = ["--cluster", str(ledger.folder / "cluster.toml")]
+        return subprocess.run(command + cluster, capture_output=True, text=True, check=False)
+
     pay()
     end = datetime.now(UTC)
     eventually(lambda: is_closed(end))
     closed = period()
     assert len(closed[0]) == 1
+    tomorrow = end + timedelta(days=1)
+    for time, name in [(end, "statement-1.csv"), (tomorrow, "statement-1-so-far.csv")]:
+        assert name in eventually(partial(csv, time)).headers["Content-Disposition"]
+    assert "not closed" in statement(tomorrow, "--csv", "--timeout=100").stderr
+    eventually(lambda: ask(ledger, f"statement 1 --before {end.isoformat()}")["is_closed"])
 
     set_clocks(-3600)
     eventually(lambda: has_alarm(ledger))
     pay()
-    assert is_closed(datetime.now(UTC)) is False
+    now = datetime.now(UTC)
+    assert is_closed(now) is False
+    assert ask(ledger, f"statement 1 --before {now.isoformat()}")["is_closed"] is False
+    assert "not closed" in statement(now, "--timeout=100").stdout
+    refused = statement(now, "--csv", "--timeout=2")
+    assert refused.returncode and not refused.stdout
+    assert "retry_after_ms" in csv(now).json()
     accept = [KEDGE, "accept-clocks", "0", "--cluster", ledger.folder / "cluster.toml"]
     refusal = subprocess.run(accept, capture_output=True, text=True, check=False)
     assert "set the wrong ones first" in refusal.stderr

@@ -68,17 +68,21 @@ impl Client {
     /// `end`. That holds for the pages that are read afterwards. A shard's slow clocks keep a period open.
     #[boxed]
     pub async fn is_closed(&self, account: AccountId, end: Timestamp) -> bool {
+        let client = self.with_timeout(CLOSING_PATIENCE.min(self.access.timeout / 4));
+        client.await_closed(account, end).await == Ok(true)
+    }
+
+    /// The same for a reader that cannot be told "not yet". It gives `false` only if `end` is still to come, and
+    /// fails if the account's shard does not close a period that has ended.
+    #[boxed]
+    pub async fn await_closed(&self, account: AccountId, end: Timestamp) -> Result<bool, Error> {
         let now = self.presumed_time().map_or(own_time_us(), |it| it.0 as i64);
         if end.0 > now.saturating_add(TOLERANCE_US).try_into().unwrap_or(0) {
-            return false;
+            return Ok(false);
         }
         // A shard names the first record since a time only once it can write no earlier one.
-        let client = self.with_timeout(CLOSING_PATIENCE.min(self.access.timeout / 4));
-        let ask = async {
-            client.account(account).await?;
-            client.first_since(client.shard_of(account), end).await
-        };
-        ask.await.is_ok()
+        self.account(account).await?;
+        self.first_since(self.shard_of(account), end).await.map(|_| true)
     }
 
     /// The time before which `cut` has every record of every shard, or `end` if that is earlier. A cut has

@@ -91,6 +91,9 @@ async fn get_statement(
 ///
 /// If a later part cannot be read, the connection is cut. A body that ends normally is whole. Over
 /// HTTP/1.0, which cannot show a cut, a statement of over 8 MiB is refused.
+///
+/// A period that has ended is unavailable until the account's shard has closed it. For one that has not
+/// ended, the file's name ends in `-so-far.csv`.
 #[utoipa::path(get, path = "/v1/accounts/{account}/statement.csv", tag = "accounts",
     params(("account" = u64, Path, example = 1), Selection, Level),
     responses((status = OK, description = "A header, and a row for each line.", content_type = "text/csv"), Problem))]
@@ -102,6 +105,7 @@ async fn get_statement_csv(
 ) -> Result<impl IntoResponse, Problem> {
     // Once the body has begun, an error can no longer have a status of its own.
     let first_page = selection.first_page(account, CSV_PAGE_LINES);
+    let ending = if is_open(&guest, &first_page).await? { "-so-far" } else { "" };
     let (rows, figure, next) = csv_page(&guest, first_page, None).await?;
     let first =
         stream::iter([Ok(
@@ -114,7 +118,7 @@ async fn get_statement_csv(
     });
     let headers = [
         (CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()),
-        (CONTENT_DISPOSITION, format!("attachment; filename=\"statement-{account}.csv\"")),
+        (CONTENT_DISPOSITION, format!("attachment; filename=\"statement-{account}{ending}.csv\"")),
     ];
     let parts = first.chain(rest);
     // With neither chunks nor a length, a body that was cut would look whole.
@@ -123,6 +127,13 @@ async fn get_statement_csv(
         _ => Body::from_stream(parts),
     };
     Ok((headers, body))
+}
+
+/// Whether the period's end is still to come. CSV has no place to say that an earlier one may gain lines.
+async fn is_open(guest: &Guest, request: &proto::StatementRequest) -> tonic::Result<bool> {
+    let Some(end) = request.selection().before else { return Ok(false) };
+    let (caller, (), lease) = guest.ledger().admit(guest.sends(())).await?;
+    Ok(!caller.client_for(&lease).await_closed(number(request.account)?, end).await?)
 }
 
 async fn gather(mut whole: Vec<u8>, rows: Vec<u8>) -> tonic::Result<Vec<u8>> {
