@@ -62,6 +62,9 @@ def test_each_leg_of_an_entry_has_evidence_of_its_debit_and_its_end(
         assert books.entry(pay(ann, near, 4), *checks).status_code == 402
     returns = [("received", "credited"), ("resolved", "refunded")]
     assert ends_of(ledger, f"{ann}/2", f"{ann}/3") == returns
+    for nonce in (2, 3):
+        said = json.loads(ledger.kedge("payment", ann, nonce, "--json", "--timeout", 100))
+        assert said["outcome"].startswith("returned: its entry was not made")
 
 
 def test_evidence_is_read_once_debts_have_made_headers_longer(

@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use futures_util::future::OptionFuture;
-use kedge_client::Progress;
+use kedge_client::{Outcome, Progress};
+use kedge_ledger::Record;
 use serde_json::json;
 
 use crate::{output, pay::OrderArgs, record::RecordedView, target::Target};
@@ -28,7 +29,13 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let view = |it| RecordedView::read(&connection.client, it);
         let (recorded, delivery) =
             (view(&recorded).await, OptionFuture::from(delivery.as_ref().map(view)).await);
-        let outcome = progress.outcome().to_string();
+        let outcome = match (progress.outcome(), progress.recorded.record) {
+            // No record of an entry's leg says why it has come back.
+            (Outcome::Returned, Record::Debited(..)) => {
+                "returned: its entry was not made, or its payee did not take it".into()
+            }
+            (outcome, _) => outcome.to_string(),
+        };
         let value = json!({
             "payer": id.payer, "nonce": id.nonce, "outcome": outcome,
             "final": is_final, "record": recorded, "delivery": delivery,
