@@ -18,10 +18,13 @@ If history seems to show less of a debt than is due, the request behind each suc
 
 A line with several lenders, or with a stray payment, reads a block for each earlier repayment when it is lowered. If those are evicted, that needs the object store.
 
-## What is left
+## The statement
 
-The till still takes the payment, and the sweeper gives it to the lender. The payer's statement calls it `limit_lowered`. A refusal would need a look at the payee of every payment within a bucket, or a new rule in the ledger.
+The payer's statement called any payment to such a till `limit_lowered`. It now does so only if the very next record changes the account, so it still needs no block. That takes one more read if the payment is at a page's edge. A teller refuses a till as the payee of an entry, a split or a hold, since an entry could leave the same two records. One that did so earlier is still called `limit_lowered`.
+
+A lone payment is taken, because nobody looks at its payee. All that is in a till is its source's, so it pays the lender, as its event and its line say: it is a debit, and repays nothing.
 
 ## Tests
 
-`test_a_payment_to_a_till_repays_no_loan`
+- `test_a_payment_to_a_till_repays_no_loan`
+- `test_a_payment_to_a_till_is_a_debit_on_every_page`

@@ -22,7 +22,9 @@ def test_a_named_lender_is_not_repaid_what_others_have_lent(bank: Bank) -> None:
     assert bank.update(borrower, limit="150", lender=second).ok
     assert summary(bank.update(borrower, limit="0")) == (409, "lender_unknown")
     for lender in first, second, stranger:
-        assert bank.update(borrower, limit="0", lender=lender).json().get("reason") == "wrong_lender"
+        assert (
+            bank.update(borrower, limit="0", lender=lender).json().get("reason") == "wrong_lender"
+        )
     assert bank.update(borrower, limit="100").ok
     assert bank.update(borrower, limit="0").ok
     assert bank.balances(first, second, stranger) == [100, 50, 0]
@@ -37,6 +39,25 @@ def test_a_payment_to_a_till_repays_no_loan(bank: Bank) -> None:
     assert summary(bank.update(borrower, limit="0", lender=stranger)) == (409, "wrong_lender")
     assert bank.update(borrower, limit="0").ok
     assert bank.balances(borrower, stranger) == [20, 0]
+
+
+@pytest.mark.parametrize("order", ["asc", "desc"])
+def test_a_payment_to_a_till_is_a_debit_on_every_page(bank: Bank, order: str) -> None:
+    borrower, lender = bank.open("USD"), bank.open("USD", 90)
+    assert bank.update(borrower, limit="90", lender=lender).ok
+    till = bank.get(f"accounts/{borrower}/statement")["lines"][-1]["from"]
+    assert bank.write("transfers", from_=borrower, to=till, amount="5").ok
+    assert bank.update(borrower, limit="80").ok
+    steps = [{"from": borrower, "to": till, "amount": "5"}, {"update": borrower, "frozen": True}]
+    assert summary(bank.write("entries", steps=steps)) == (404, "no_such_payee")
+
+    for limit in (1, 2, 3, 100):
+        path = f"accounts/{borrower}/statement?order={order}&limit={limit}"
+        pages = [bank.get(path)]
+        while pages[-1]["more"]:
+            pages.append(bank.get(f"{path}&from={pages[-1]['next']}"))
+        kinds = [line["kind"] for page in pages for line in page["lines"]]
+        assert kinds[:: 1 if order == "asc" else -1] == ["limit_raised", "debit", "limit_lowered"]
 
 
 def test_a_line_of_two_lenders_can_be_ended_while_its_money_is_spent(bank: Bank) -> None:

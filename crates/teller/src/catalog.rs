@@ -108,7 +108,8 @@ impl Teller {
             return;
         }
         let (payee, currency) = item.payee(entry.leg).expect("it was asked about");
-        if !found.is_some_and(|it| it.takes(currency)) {
+        // Only a lone payment fills a till. In any other request, one could pass for a change of a limit.
+        if !found.is_some_and(|it| it.takes(currency) && it.till().is_none()) {
             let failure = match item.work.digest().and_then(Digest::kind) {
                 Some(CallKind::Entry) => Failure::NoPayeeInStep(entry.leg, payee),
                 _ => Failure::NoSuchPayee(payee),

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::{http::StatusCode, response::Response};
 use futures_util::future::OptionFuture;
 use kedge_client::Figure;
-use kedge_ledger::{AccountId, Amount, Currency, Delivery, Receipt, Record, Transfer};
-use kedge_service::{Cursor, Line, Page, Selection};
+use kedge_ledger::{AccountId, Amount, Currency, Delivery, Place, Receipt, Record, Transfer};
+use kedge_service::{Cursor, Line, Page, Recorded, Selection};
 use kedge_teller::{Answer, Call, FullId, Marked, Task};
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,15 @@ use super::{
 /// The most of a shard's pages that are read to fill one. Records that move no money are left out.
 const MAX_PAGES: usize = 4;
 
-/// The kinds of line for a payment to each account that keeps holds or lends, and for one from it.
-type Helpers = BTreeMap<AccountId, (&'static str, &'static str)>;
+/// The accounts that keep holds or lend.
+type Helpers = BTreeMap<AccountId, Helper>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Helper {
+    Hold,
+    /// A till of a credit line.
+    Lender,
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -170,9 +177,42 @@ async fn read_part(
     let (helpers, figure, mark) = (helpers?, figure?, caller.app.mark());
     let mut items = Vec::new();
     for (line, id) in page.items.iter().zip(caller.ids_of(account, &page.items).await?) {
-        items.extend(LineView::new(account, id.map(|id| Marked(id, mark)), &helpers, line));
+        let helper = neighbour(account, line).and_then(|it| helpers.get(&it).copied());
+        let is_stray = helper == Some(Helper::Lender)
+            && !sets_limit(caller, account, line, &page.items).await?;
+        let helper = helper.filter(|_| !is_stray);
+        items.extend(LineView::new(account, id.map(|id| Marked(id, mark)), helper, line));
     }
     Ok(Part { page: Page { items, next: page.next, more: page.more }, brought_forward, figure })
+}
+
+/// The other party to a line of `account`, if that is a payment within one bucket.
+fn neighbour(account: AccountId, line: &Line) -> Option<AccountId> {
+    let Record::Paid(it) = line.recorded.record else { return None };
+    (it.payer.bucket() == it.payee.bucket()).then_some(if it.payer == account {
+        it.payee
+    } else {
+        it.payer
+    })
+}
+
+/// Whether the very next record after a payment's `line` changes `account`, as when its limit is set. Anybody
+/// can also pay a till. That record is on this `page`, unless the page ends first.
+async fn sets_limit(
+    caller: &Caller,
+    account: AccountId,
+    line: &Line,
+    page: &[Line],
+) -> Result<bool, Problem> {
+    let Recorded { shard, place, time, .. } = line.recorded;
+    let change = (shard, Place { index: place.index + 1, ..place }, Record::Changed(account));
+    let has_change = |lines: &[Line]| {
+        lines.iter().any(|Line { recorded: it, .. }| (it.shard, it.place, it.record) == change)
+    };
+    let is_at_edge = [page.first(), page.last()].contains(&Some(line));
+    let client = caller.app.client.corroborating();
+    Ok(has_change(page)
+        || (is_at_edge && has_change(&client.lines_of_instant(account, time).await?)))
 }
 
 /// Holds and tills are accounts in their customer's bucket, and keep their role for good.
@@ -181,13 +221,7 @@ async fn helpers_in(
     account: AccountId,
     lines: &[Line],
 ) -> Result<Helpers, Problem> {
-    let neighbour = |line: &Line| match line.recorded.record {
-        Record::Paid(it) if it.payer.bucket() == it.payee.bucket() => {
-            Some(if it.payer == account { it.payee } else { it.payer })
-        }
-        _ => None,
-    };
-    let neighbours = BTreeSet::from_iter(lines.iter().filter_map(neighbour));
+    let neighbours = BTreeSet::from_iter(lines.iter().filter_map(|it| neighbour(account, it)));
     let tasks = neighbours.into_iter().map(Task::read_account).collect();
     let call = Call { tasks, wait_for: caller.wait_for, timeout: caller.time_left() };
     let mut helpers = Helpers::new();
@@ -200,9 +234,9 @@ async fn helpers_in(
         let terms = holder.account.terms;
         let till = holder.account.till();
         if terms.role.is_hold() {
-            helpers.insert(holder.id, ("hold", "release"));
+            helpers.insert(holder.id, Helper::Hold);
         } else if till.is_some_and(|till| till.is_for_credit && till.source != account) {
-            helpers.insert(holder.id, ("limit_lowered", "limit_raised"));
+            helpers.insert(holder.id, Helper::Lender);
         }
     }
     Ok(helpers)
@@ -213,15 +247,18 @@ impl LineView {
     fn new(
         account: AccountId,
         id: Option<Marked<FullId>>,
-        helpers: &Helpers,
+        helper: Option<Helper>,
         &Line { recorded, balance }: &Line,
     ) -> Option<Self> {
+        let (out, back) = match helper {
+            Some(Helper::Hold) => ("hold", "release"),
+            Some(Helper::Lender) => ("limit_lowered", "limit_raised"),
+            None => ("debit", "credit"),
+        };
         let (kind, transfer) = match recorded.record {
             Record::Paid(it) if it.payer == it.payee => return None,
-            Record::Paid(it) if it.payee == account => {
-                (helpers.get(&it.payer).map_or("credit", |kinds| kinds.1), it)
-            }
-            Record::Paid(it) => (helpers.get(&it.payee).map_or("debit", |kinds| kinds.0), it),
+            Record::Paid(it) if it.payee == account => (back, it),
+            Record::Paid(it) => (out, it),
             Record::Sent(it, _) | Record::Debited(it, _) => ("debit", it),
             Record::Resolved(it, Delivery::Credited) => ("credit", it),
             Record::Resolved(it, Delivery::Refunded) => ("return", it),
