@@ -19,8 +19,11 @@ None of these was built.
 | Way | Why not yet |
 |---|---|
 | Refuse every new order with no salt | It ends batches, and the transfers of `transfer_for`, whose callers are meant to share one payment. |
-| A salt for a whole batch | A member would have to say which of several overlapping batches in a block took each nonce. That is a new answer between nodes, and the real fix. |
+| A salt for a whole batch | A member would have to say which of several overlapping batches in a block took each nonce. That is a new answer between nodes. And the released manual promises that a transfer in a batch is known by its reference, so a program that makes its batch again after a restart would get `Lookalike` in place of its outcomes. |
+| A salt after each transfer | The same, and a batch would hold half as many. |
 | Refuse a transfer with no salt and no reference at the leader, as `Pay` does | It closes only the blank case. The simulator's callers and most tests send such transfers. |
+
+The second sender makes just the calls that a restarted first one makes, which is promised its outcome. So no answer is right for both, unless the program saves more than it does today. One that does can sign each transfer by itself, with its salt.
 
 ## Tests
 

@@ -18,7 +18,7 @@ A path cancels only a key that needs no encoding. Any other gets 400, which name
 
 ## What is left
 
-A proxy that lowers letters still turns one plain key into another. So does one that decodes twice, if the key spells a letter as an escape, such as `%41`. Only removing the route ends those. It stays, because it is a part of the released API, and the only cancellation that programs written for 1858dafc know.
+A proxy that lowers letters still turns one plain key into another. So does one that decodes twice, if the key spells a letter as an escape, such as `%41`. The teller then gets the very bytes of a sound cancellation of another key. It could look for a paid key that differs only in case, if each payment also used its folded key. But a plain payment has one key, and the two could as well be two payments. Only removing the route ends those. It stays, because it is a part of the released API, and the only cancellation that programs written for 1858dafc know.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A reopened account needs its limit again. A teller reads the account before it r
 
 ## What is left
 
-An account that was closed below level 6 keeps its limit until it is closed again. A funded limit that is raised within what is still lent, at the very moment of a closing, is refused only by the teller's look.
+An account that was closed below level 6 keeps its limit until it is closed again. Its next payment is the same input on the same state as one that level 5 ran, which must replay. So only a third set of rules, marked in every header, could decline it. The switch could close such accounts again, but `kedge upgrade` has no officer's key, and a teller no list of closed accounts. Neither was built. `test_an_account_that_was_closed_before_the_switch_draws_no_overdraft` is expected to fail. A funded limit that is raised within what is still lent, at the very moment of a closing, is refused only by the teller's look.
 
 ## Tests
 

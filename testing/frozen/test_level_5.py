@@ -4,6 +4,8 @@ import shutil
 from collections.abc import Callable
 from datetime import UTC, datetime
 
+import pytest
+
 from .conftest import Thawed
 from .entries import LONG_BATCH, SUB_ACCOUNTS
 from .ledger import Json, eventually
@@ -65,6 +67,23 @@ def test_what_the_release_cannot_read_waits_for_the_switch(thaw: Thaw) -> None:
             capture = call(ledger, f"POST holds/{hold['id']}/capture", {}, "the-rest")
             assert capture["legs"][0]["amount"] == hold["amount"]
         assert ledger.ask("audit")["ok"]
+
+
+class Overdrawn(Exception):
+    """A closed account has paid with lent money."""
+
+
+@pytest.mark.xfail(reason="OU11", raises=Overdrawn, strict=True)
+def test_an_account_that_was_closed_before_the_switch_draws_no_overdraft(thaw: Thaw) -> None:
+    ledger = thaw("4a168be5/used")
+    with unswitched(ledger):
+        account = call(ledger, "POST accounts", {"name": "leaver"}, "leaver")["id"]
+        lent = call(ledger, f"PATCH accounts/{account}", {"limit": "9", "lender": "@alice"}, "loan")
+        assert lent["limit"] == "9"
+        assert call(ledger, f"PATCH accounts/{account}", {"closed": True}, "closing")["closed"]
+        ledger.ask("upgrade")
+        if call(ledger, "POST transfers", terms(account, "11", 9), "late")["status"] == "credited":
+            raise Overdrawn
 
 
 def test_a_shard_is_rebuilt_from_the_objects_of_the_release(thaw: Thaw) -> None:

@@ -1,6 +1,5 @@
 """A payee's key, once the key window has passed since its first use."""
 
-
 from testing.open_bugs.caller import Caller, terms
 from testing.open_bugs.clocks import skip_to
 from testing.open_bugs.dev import Dev

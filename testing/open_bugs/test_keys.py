@@ -5,7 +5,6 @@ from .dev import Dev
 from .verdict import open_bug, promise
 
 
-
 @open_bug("X6")
 def test_a_paid_key_is_not_called_cancelled_behind_a_proxy_that_lowers_paths(site, trigger):
     teller = Dev(site).teller

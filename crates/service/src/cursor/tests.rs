@@ -123,3 +123,18 @@ fn the_mark_of_a_selection_never_changes() {
     let due = format!("1:12.3@{}{}", &hash.to_string()[..10], &genesis.id().to_string()[10..16]);
     assert_eq!(at("1:12.3").marked(&genesis, list).to_string(), due);
 }
+
+/// X12. Such a release gave these very bytes for either order, and readers have saved them.
+#[test]
+#[should_panic(expected = "it fits both orders")]
+fn a_cursor_of_an_earlier_release_is_taken_only_with_its_own_order() {
+    let genesis = genesis(4);
+    let saved = at("12.3").marked(&genesis, List::Statement(account(2)));
+    let fits = |newest_first| {
+        saved
+            .admit(&genesis, account(2), Selection { newest_first, ..Selection::default() })
+            .is_ok()
+    };
+    assert!(fits(false));
+    assert!(!fits(true), "it fits both orders");
+}
