@@ -8,7 +8,7 @@ import pytest
 
 from .conftest import BELOW_LEVEL_4, Thawed
 from .ledger import eventually
-from .machines import machines_of
+from .machines import machines_of, unswitched
 from .questions import settle
 from .test_frozen import TOPICS, changes
 
@@ -39,6 +39,23 @@ def test_a_migrated_ledger_finishes_its_work_and_pays_only_after_the_switch(
         ledger.ask("pay 1 2 5")
         assert ledger.balance(2) == before + 5
         assert ledger.ask("audit")["ok"]
+
+
+def test_a_run_that_began_at_level_4_is_known_after_the_switch(thaw: Thaw) -> None:
+    """There its batches have no room for their label."""
+    ledger = thaw("1858dafc/used")
+
+    def pay(references: list[str], flags: str) -> str:
+        lines = [f"9;{10 + nth};7;{it}\n" for nth, it in enumerate(references)]
+        (ledger.folder / "run.csv").write_text("payer;payee;amount;reference\n" + "".join(lines))
+        return f"pay --file run.csv {flags}"
+
+    with unswitched(ledger):
+        assert ledger.ask(pay(["a", "b"], "--run jan"))["paid"] == 2
+        assert ledger.ask(pay(["A", "B"], "--run jan"))["paid"] == 0
+        ledger.ask("upgrade")
+        assert ledger.ask(pay(["A", "B", "C"], "--run jan"))["paid"] == 1
+        assert "add --after=jan" in ledger.refusal(pay(["x", "y"], "--run feb"))
 
 
 def test_the_level_does_not_rise_while_the_store_lacks_a_final_block(thaw: Thaw) -> None:
