@@ -11,4 +11,6 @@ Each new kind of request had broken a row of [the manual](../../docs/integrating
 
 The five stories take about 30 s on five busy cores, three at a time. `KEDGE_DICE` gives other stories.
 
+Twelve further stories with moves and drawn heights were run once. Eleven ended with the right books. In the twelfth a move to the lost shard made a key `carried_out`, which the test's caller does not take.
+
 It leaves out overdrafts and debts, new owners, moves of buckets and payout files. Its requests are all within the printed time, so it cannot find a time that is too late.

@@ -68,10 +68,12 @@ def height_of_next_debit(ledger, account, start):
     return heights[bisect.bisect_left(heights, True, key=is_debited)]
 
 
-def save_what_is_left(old):
+def save_what_is_left(old, lost_shards):
     def is_saved():
-        old.attempt("backup", "backups/last", seconds=5)
-        return (old.site.root / "backups/last.partial").exists()
+        """On a starved machine, a shard that runs may not answer in time."""
+        said = old.attempt("backup", "backups/last", seconds=5).stderr
+        has_shards = said.count("cannot be read from its members") == lost_shards
+        return "a PARTIAL backup" in said and has_shards and "idempotency keys" not in said
 
     eventually("a partial backup is made", is_saved)
     return ["backups/last.partial", "--partial", "--advance-shortfalls"]
@@ -98,7 +100,7 @@ def test_every_kind_of_request_is_made_again_exactly_once(site, disaster):
         old.ask("backup", *backup, "--at", height_of_next_debit(old, traveller, start))
     else:
         old.lose(*members(disaster))
-        backup = save_what_is_left(old)
+        backup = save_what_is_left(old, lost_shards=0 if disaster == "main" else 1)
     old.kill_all()
     # With other shards, a split to a full account could be declined where it was partly returned.
     new = Deployed(site, "new", shards=SHARDS, settings=SETTINGS, has_store=False)
