@@ -20,12 +20,14 @@ The first fix still gave the fourth colleague up after six seconds. A tester gav
 
 A new disk also says that it is unfilled, by a last answer that points back to the place that was asked for. A member that hears that needs all four colleagues. This takes no new format. An earlier build asks again at once, until that disk is filled.
 
-What is left is a second disk that is old, or is new and has restarted before it was filled, while the third keeper is down and excused. Nothing shows such a disk. `kedge wait` for all nodes fails then, and the others copy from the keeper once it is back.
+That left a second disk that was old, or was new and had restarted before it was filled, while the third keeper was down and excused. The wrong guess was that such a disk had to be recognised. Nothing shows it, so now every member says that it is unfilled from its start, or from a find of damage, until its own comparison has ended.
+
+While the store works, a disk that is not known to have lost anything ends that on three answers. Otherwise leftover deposits would keep four members from health after a power cut, for as long as the fifth was dead. The shards then store their own blocks.
 
 ## Cost
 
-During an outage, a main member that starts beside a silent colleague is not healthy until that is excused. A main member that starts while two colleagues are down votes and serves, but is not healthy until one of them is back.
+During an outage, a main member that starts beside a silent colleague is not healthy until that is excused. A main member that starts while two colleagues are down votes and serves, but is not healthy until one of them is back. Nor are two that start together during an outage while a third is down, until that or the store is back.
 
 ## Tests
 
-`two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_down_and_excused`, `two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_slow`, `a_main_member_that_is_down_keeps_no_colleague_from_health_during_an_outage`, `a_main_member_on_a_slow_link_is_not_healthy_before_it_has_the_deposits`, `a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits`, `a_main_member_that_starts_is_not_healthy_while_two_colleagues_are_silent_and_says_which`, `main_members_that_are_slow_to_answer_leave_no_final_block_with_one_copy`, `a_rebuild_that_lacks_a_block_names_the_silent_main_member_that_may_keep_it`, `nodes_that_do_not_answer_do_not_show_that_there_is_no_store`
+`two_old_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_down_and_excused`, `main_members_that_start_together_without_the_fifth_are_healthy_once_the_store_is_back`, `two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_down_and_excused`, `two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_slow`, `a_main_member_that_is_down_keeps_no_colleague_from_health_during_an_outage`, `a_main_member_on_a_slow_link_is_not_healthy_before_it_has_the_deposits`, `a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits`, `a_main_member_that_starts_is_not_healthy_while_two_colleagues_are_silent_and_says_which`, `main_members_that_are_slow_to_answer_leave_no_final_block_with_one_copy`, `a_rebuild_that_lacks_a_block_names_the_silent_main_member_that_may_keep_it`, `nodes_that_do_not_answer_do_not_show_that_there_is_no_store`

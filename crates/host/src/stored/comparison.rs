@@ -5,9 +5,10 @@
 //! reach the main members one at a time then lose nothing.
 //!
 //! Two colleagues have whatever this member has lost, so any three of the four show it. No timeout stands
-//! in for one of those three. If a second disk is new too, only the fourth may have it, so that one is
-//! given up only once its seat is excused. A new disk is not among the three until it has been filled.
-//! Till then its answers have no end: the last one points back to the place that was asked for.
+//! in for one of those three. If a second disk is new or old too, only the fourth may have it, so that one is
+//! given up only once its seat is excused. Nothing shows that a disk is old, so no member is among the three
+//! until its own comparison has filled it. Till then its answers have no end: the last one points back to the
+//! place that was asked for.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -43,8 +44,9 @@ pub(super) struct Comparison {
     /// Whether the comparison has begun again since that job did.
     is_job_stale: bool,
     has_found_any: bool,
-    /// Whether its disk is new, and may still lack deposits that the old one had.
+    /// Whether its disk may still lack deposits that this seat has had.
     is_unfilled: bool,
+    is_disk_new: bool,
     is_serving: [bool; SEATS],
 }
 
@@ -93,14 +95,15 @@ impl Comparison {
             inventory: Some(Inventory::default()),
             is_job_stale: false,
             has_found_any: false,
-            is_unfilled: is_disk_new,
+            is_unfilled: true,
+            is_disk_new,
             is_serving: [false; SEATS],
         }
     }
 
     /// Forgets what has been compared, since some of it is damaged.
     pub(super) fn begin_again(&mut self) {
-        self.sources = colleagues_of(self.seat);
+        (self.sources, self.is_unfilled) = (colleagues_of(self.seat), true);
         self.is_job_stale = self.inventory.is_none();
         self.forget_inventory();
     }
@@ -135,7 +138,12 @@ impl Comparison {
     }
 
     /// Lets colleagues count on this member, if enough has been [shown](Self::shown) to it.
-    pub(super) fn review_filling(&mut self, wants_all: bool) {
+    ///
+    /// While the store works, only a disk that is known to have lost something waits for the fourth. Leftover
+    /// deposits would otherwise keep four members from health, after a power cut that the fifth did not survive.
+    pub(super) fn review_filling(&mut self, is_store_away: bool, has_found_damage: bool) {
+        let wants_all =
+            is_store_away || has_found_damage || (self.is_disk_new && self.has_found_any);
         self.is_unfilled = self.is_unfilled && matches!(self.shown(wants_all), Heard::Silence(_));
     }
 

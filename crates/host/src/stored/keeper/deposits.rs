@@ -49,8 +49,7 @@ impl Keeper {
     pub(super) fn advance_depot(&mut self, outlet: &mut Outlet, sight: &Sight) {
         let Some(mut depot) = self.depot.take() else { return };
         depot.comparison.set_seating(sight.seating);
-        let wants_all = self.may_need_deposits(&depot);
-        depot.comparison.review_filling(wants_all);
+        depot.comparison.review_filling(self.is_store_away(), depot.scrub.has_found_damage());
         depot.advance(outlet, sight.spare_bytes, self.store_id);
         if let Some(id) = self.store_id.filter(|_| self.unmarked_since.is_some()) {
             depot.marker.advance(outlet, id);
@@ -66,9 +65,12 @@ impl Keeper {
         self.depot = Some(depot);
     }
 
+    fn is_store_away(&self) -> bool {
+        !self.words.are_shared() || self.is_store_failing()
+    }
+
     fn may_need_deposits(&self, depot: &Depot) -> bool {
-        let is_store_away = !self.words.are_shared() || self.is_store_failing();
-        is_store_away || depot.scrub.has_found_damage() || depot.comparison.has_found_any()
+        self.is_store_away() || depot.scrub.has_found_damage() || depot.comparison.has_found_any()
     }
 
     /// Health always waits for three colleagues' deposits. It waits for the fourth's too, if the store is

@@ -124,6 +124,50 @@ fn two_new_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_down_and_exc
     run.assert_outlasts_its_shard()
 }
 
+/// Neither knows that its disk is old.
+#[test]
+fn two_old_main_disks_do_not_vouch_for_each_other_while_a_keeper_is_down_and_excused() -> Check {
+    let mut run = settled(keeping_all())?;
+    let [first, second, keeper, ..] = Committee::Main.members();
+    run.deposit_some()?;
+    run.cut_power(&[keeper])?;
+    run.run_for(seconds(70))?;
+    for node in [first, second] {
+        run.world.stop(node, Stop::Crash)?;
+        run.lose_deposits(node);
+    }
+    for _ in 0..2 {
+        [first, second].into_iter().try_for_each(|node| run.world.start(node))?;
+        run.run_for(seconds(40))?;
+        for node in [first, second] {
+            let waiting_for = run.world.status(node).unwrap().waiting_for;
+            assert_eq!(waiting_for.as_deref(), Some("the deposits of main-2"));
+        }
+        [first, second].into_iter().try_for_each(|node| run.world.stop(node, Stop::Crash))?;
+    }
+    [first, second, keeper].into_iter().try_for_each(|node| run.world.start(node))?;
+    run.calm()?;
+    run.assert_outlasts_its_shard()
+}
+
+#[test]
+fn main_members_that_start_together_without_the_fifth_are_healthy_once_the_store_is_back() -> Check
+{
+    let mut run = settled(keeping_all())?;
+    let [first, second, .., dead] = Committee::Main.members();
+    run.deposit_some()?;
+    run.cut_power(&[dead])?;
+    run.run_for(seconds(70))?;
+    run.cut_power(&[first, second])?;
+    [first, second].into_iter().try_for_each(|node| run.world.start(node))?;
+    run.run_for(seconds(20))?;
+    run.objects().set_weather(Weather::Fair);
+    run.wait_for(|run| {
+        let waiting = [first, second].into_iter().find(|&it| !run.world.is_healthy(it));
+        waiting.map(|it| format!("{it} is not healthy"))
+    })
+}
+
 #[test]
 fn a_main_member_that_is_down_keeps_no_colleague_from_health_during_an_outage() -> Check {
     let mut run = settled(keeping_all())?;
