@@ -216,6 +216,13 @@ impl Teller {
         }
     }
 
+    /// The same for each connection that has fallen silent by itself. Call it at even intervals.
+    pub(super) fn check_connections(&self) {
+        if let Pool::Http2(_, connections) = &self.pool {
+            connections.lock().0.iter().for_each(http2::Connection::check);
+        }
+    }
+
     /// Makes a call, and reads the whole answer.
     pub(super) async fn call(&self, request: Request<'_>, end: Instant) -> Result<Response, Lost> {
         let (origin, connections) = match &self.pool {

@@ -1,6 +1,7 @@
 //! Which tellers are down, as a load balancer's health checks would find.
 //!
 //! A machine that is cut off closes no connection, so its calls would wait out their timeouts.
+//! Where packets are lost, one connection can stand still for as long while the others work.
 
 use std::{
     sync::atomic::{AtomicU32, Ordering},
@@ -32,7 +33,7 @@ impl Outages {
         self.misses[teller].load(Ordering::Relaxed) >= MISSES
     }
 
-    /// Probes for ever, and ends the open calls of each teller that is down.
+    /// Probes for ever, and ends the open calls of each teller that is down, and each silent connection.
     pub(super) async fn watch(&self, tellers: &[Teller]) {
         loop {
             let end = Instant::now() + PROBE_INTERVAL;
@@ -41,6 +42,9 @@ impl Outages {
             let is_alive = |it: &_| !matches!(it, Err(Lost::Unsent | Lost::Unanswered));
             let are_alive = Vec::from_iter(answers.iter().map(is_alive));
             self.note(&are_alive).into_iter().for_each(|down| tellers[down].reconnect());
+            if are_alive.contains(&true) {
+                tellers.iter().for_each(Teller::check_connections);
+            }
             sleep_until(end.into()).await;
         }
     }

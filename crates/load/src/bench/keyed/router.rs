@@ -74,11 +74,13 @@ impl Router {
         }
         let teller = self.choose(in_turn);
         let (answer, was_resent) = self.hedged_call(kind, (teller, turn), request, end).await;
-        if answer.is_ok() || !self.outages.is_down(teller) {
+        let was_cut_short = answer == Err(Lost::Unanswered) && Instant::now() < end;
+        if answer.is_ok() || !(was_cut_short || self.outages.is_down(teller)) {
             return (answer, was_resent);
         }
         // The first attempt has ended, so this is no extra load, and needs no budget.
-        let again = self.hedged_call(kind, (self.choose(in_turn), turn), request, end);
+        let other = self.choose((teller + 1) % self.tellers.regular.len());
+        let again = self.hedged_call(kind, (other, turn), request, end);
         (Box::pin(again).await.0, true)
     }
 

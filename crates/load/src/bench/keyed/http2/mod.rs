@@ -26,6 +26,8 @@ use self::session::{Session, StreamId};
 use super::connections::{Lost, Request, Response};
 
 const READ_BYTES: usize = 16 << 10;
+/// A connection is ended if so many checks in a row find that it has calls, and has brought nothing.
+const SILENT_CHECKS: u32 = 3;
 
 /// Dropping it closes the connection, once its calls have ended.
 pub(super) struct Connection(Arc<Mutex<Shared>>);
@@ -34,6 +36,8 @@ struct Shared {
     session: Session,
     /// Of the task that owns the socket, while that has nothing to write.
     writer: Option<Waker>,
+    /// How often it has been checked since it last brought anything, or had no calls.
+    checks: u32,
 }
 
 /// A call that has no answer yet. Dropping it cancels the call.
@@ -48,7 +52,8 @@ impl Connection {
     pub(super) fn open<S: AsyncRead + AsyncWrite + Send, E: Send>(
         dial: impl Future<Output = Result<S, E>> + Send + 'static,
     ) -> Self {
-        let shared = Arc::new(Mutex::new(Shared { session: Session::new(), writer: None }));
+        let shared = Shared { session: Session::new(), writer: None, checks: 0 };
+        let shared = Arc::new(Mutex::new(shared));
         let connection = Self(shared.clone());
         tokio::spawn(async move {
             let Ok(socket) = dial.await else { return shared.lock().session.end(Lost::Unsent) };
@@ -69,6 +74,19 @@ impl Connection {
     /// Fails its open calls, and takes no more.
     pub(super) fn abort(&self) {
         self.0.lock().session.end(Lost::Unanswered);
+    }
+
+    /// Pings it if it has been silent since the last check, and aborts it if that has lasted.
+    pub(super) fn check(&self) {
+        let mut shared = self.0.lock();
+        let silent_checks = if shared.session.has_calls() { shared.checks } else { 0 };
+        shared.checks = silent_checks + u32::from(shared.session.has_calls());
+        match silent_checks {
+            0 => return,
+            SILENT_CHECKS.. => shared.session.end(Lost::Unanswered),
+            _ => shared.session.ping(),
+        }
+        shared.wake_writer();
     }
 
     /// Begins a call, if there is room for one.
@@ -124,6 +142,7 @@ impl Shared {
                 return Poll::Ready(Ok(()));
             }
             self.session.receive(read.filled()).ok_or(io::ErrorKind::InvalidData)?;
+            self.checks = 0;
             read.clear();
         }
         if self.session.is_over() {

@@ -141,6 +141,16 @@ impl Session {
         Some((id, answer))
     }
 
+    /// Whether any call waits for its answer.
+    pub(super) fn has_calls(&self) -> bool {
+        !self.streams.is_empty()
+    }
+
+    /// Asks the server for a sign of life.
+    pub(super) fn ping(&mut self) {
+        put_frame(&mut self.output, PING, 0, 0, &[0; 8]);
+    }
+
     pub(super) fn cancel(&mut self, id: StreamId) {
         if self.remove(id).is_some() {
             put_frame(&mut self.output, RST_STREAM, 0, id, &CANCEL.to_be_bytes());

@@ -111,3 +111,31 @@ async fn calls_on_a_connection_that_breaks_are_unsent_only_if_it_was_never_made(
     assert_eq!(pending.answer().await, Err(Lost::Unanswered));
     assert!(connection.is_closing());
 }
+
+#[tokio::test]
+async fn a_connection_that_has_fallen_silent_fails_its_calls() {
+    let (connection, _unpolled) = pair(&server::Builder::new()).await;
+    (0..10).for_each(|_| connection.check());
+    let call = send(&connection, Request::get("/200")).unwrap();
+    (0..SILENT_CHECKS).for_each(|_| connection.check());
+    assert!(!connection.is_closing());
+    connection.check();
+    assert!(connection.is_closing());
+    assert_eq!(call.answer().await, Err(Lost::Unanswered));
+}
+
+#[tokio::test]
+async fn a_call_may_take_any_time_while_its_server_answers_pings() {
+    let (connection, mut server) = pair(&server::Builder::new()).await;
+    let call = send(&connection, Request::get("/200")).unwrap();
+    let held = server.accept().await.unwrap().unwrap();
+    tokio::spawn(serve(server));
+    for _ in 0..10 {
+        (0..2).for_each(|_| connection.check());
+        while connection.0.lock().checks > 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+    echo(held).await;
+    assert_eq!(call.answer().await.unwrap().status, 200);
+}
