@@ -284,6 +284,8 @@ impl Teller {
                 for (entry, arrival) in entries.into_iter().zip(arrivals) {
                     match arrival {
                         Arrival::Pending => self.enqueue(Topic::Deliveries, entry),
+                        // A watch looks only in memory.
+                        Arrival::Archived => self.enqueue(Topic::Archived, entry),
                         arrival => self.handle_arrival(entry, arrival),
                     }
                 }
@@ -372,6 +374,12 @@ impl Item {
             Whereabouts::Sent(ticket, _) => Some(*ticket),
             _ => None,
         }
+    }
+
+    /// Whether this leg's money is being followed beyond its first receipt.
+    pub(crate) fn is_on_detour(&self, leg: u8) -> bool {
+        let leg = self.used.as_ref().and_then(|used| used.legs.get(usize::from(leg)));
+        matches!(leg, Some(Whereabouts::Sent(_, Some(_))))
     }
 
     /// Where one of its records is.

@@ -37,6 +37,12 @@ impl<T> FairQueue<T> {
         line.push_back(item);
     }
 
+    /// Puts `item` ahead of the shared line.
+    pub(crate) fn push_first(&mut self, item: T) {
+        self.length += 1;
+        self.shared.push_front(item);
+    }
+
     pub(crate) fn shared_len(&self) -> usize {
         self.shared.len()
     }

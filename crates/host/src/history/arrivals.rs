@@ -1,11 +1,17 @@
 //! What became of many receipts, of which some arrived in blocks that have left memory.
+//!
+//! The index finds one with several reads. Receipts that are asked about together have mostly arrived
+//! together, so a block that many turn out to be in is read whole, and [kept](super::recall).
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use kedge_ledger::{Height, Ticket};
 use kedge_service::{Arrival, BulkReply, Reply};
 
 use super::{History, search::Budget};
+
+/// A block is read once the index has found so many of one question's receipts in it.
+const READ_BLOCK_AFTER: usize = 64;
 
 /// A reply from memory, whose archived arrivals are being looked up.
 pub(crate) struct Arrivals {
@@ -15,6 +21,8 @@ pub(crate) struct Arrivals {
     /// The tickets that are yet to be looked up, each with its position in the reply.
     left: Vec<(usize, Ticket)>,
     archived: Height,
+    /// How many of them the index has found in each block.
+    found_in: BTreeMap<Height, usize>,
 }
 
 impl Arrivals {
@@ -36,6 +44,7 @@ impl Arrivals {
             arrivals: arrivals.clone(),
             left,
             archived,
+            found_in: BTreeMap::new(),
         })
     }
 
@@ -43,11 +52,19 @@ impl Arrivals {
     pub(super) fn step(&mut self, history: &History) -> Option<Reply> {
         let (index, budget) = (history.lookups(self.archived), Budget::default());
         while let Some((nth, ticket)) = self.left.pop() {
-            if let Ok(Some(found)) = index.arrival(ticket) {
-                self.arrivals[nth] = Arrival::of(&found.record).unwrap_or(Arrival::Archived);
+            let mut has_read = false;
+            let found = history.kept_arrival(ticket).or_else(|| {
+                budget.count_lookup();
+                let found = index.arrival(ticket).ok()??;
+                let count = self.found_in.entry(found.place.height).or_default();
+                *count += 1;
+                has_read = *count == READ_BLOCK_AFTER && history.keep(found.place.height);
+                Some(found)
+            });
+            if let Some(arrival) = found.and_then(|it| Arrival::of(&it.record)) {
+                self.arrivals[nth] = arrival;
             }
-            budget.count_lookup();
-            if budget.is_spent() {
+            if has_read || budget.is_spent() {
                 return None;
             }
         }

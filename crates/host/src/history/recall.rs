@@ -112,6 +112,11 @@ impl History {
         (reply(recall, &self.kept, find), found_all)
     }
 
+    /// How a receipt arrived, if its block is at hand.
+    pub(super) fn kept_arrival(&self, ticket: Ticket) -> Option<Recorded> {
+        self.kept.find(Key::Arrival(ticket), self.pruned())
+    }
+
     /// What took a nonce in an archived block, if anything did by block `through`.
     pub(super) fn taken(&self, id: OrderId, through: Height) -> Result<Option<Recorded>, Refusal> {
         self.find(Key::Order(id), through)
@@ -135,7 +140,7 @@ impl History {
     }
 
     /// Keeps the block at `height` at hand, and tells whether it had to be read for that.
-    fn keep(&self, height: Height) -> bool {
+    pub(super) fn keep(&self, height: Height) -> bool {
         let is_new = !self.kept.has(height);
         if is_new && let Ok(anchored) = self.block(height) {
             self.kept.add(Arc::new(KeptBlock::new(&anchored.into())));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_ledger::{testing::*, *};
 use kedge_proof::Cpu;
-use kedge_service::{Answer, Failure, MAX_PAGE, Query, RequestId};
+use kedge_service::{Answer, Arrival, BulkReply, Failure, MAX_PAGE, Query, RequestId};
 use kedge_shard::AnchoredBlock;
 use kedge_store::{MemoryDisk, Settings};
 
@@ -116,6 +116,43 @@ fn resent_orders_that_are_not_here_share_their_steps_and_one_read() {
     assert!(matches!(answers[1500..], [Answer::Replayed(_)]));
     assert_eq!(steps.len(), 1501_usize.div_ceil(STEP_RECORDS / LOOKUP_RECORDS));
     assert_eq!(steps.iter().sum::<u64>(), 1);
+}
+
+/// What shard 1 says of these of the 2,000 receipts in its one block: how many steps that takes, and
+/// how many blocks they read.
+fn look_up_arrivals(sequences: impl Iterator<Item = u64>) -> (usize, u64) {
+    let mut ledger = Setup::new(2, [FUNDS; 4]).build();
+    let (mut source, mut state) = (ledger.origin(shard(0)), ledger.origin(shard(1)));
+    let orders = ledger.orders((0..2000).map(|nonce| Order::Pay(transfer(0, nonce, 1, 1))));
+    let sent = Block::clone(&ledger.block(&mut source, [orders]).block);
+    let anchor = ledger.anchor_one(sent.header);
+    let bundles = ledger.bundles(&sent, &anchor).into_iter().map(Input::from);
+    let block = Block::clone(&ledger.block(&mut state, bundles).block);
+    let anchored =
+        AnchoredBlock { anchor: ledger.anchor_one(block.header).into(), block: block.into() };
+    let kind = Kind { genesis: Arc::new(ledger.genesis.clone()), shard: Some(shard(1)) };
+    let history = History::open(&kind, &MemoryDisk::new().shared(), &Settings::tiny()).unwrap();
+    history.append(&kind::Record::Shard(anchored)).unwrap();
+    while history.maintain_index(u64::MAX) {}
+
+    let ticket = |it| Ticket { source: shard(0), destination: shard(1), sequence: Sequence(it) };
+    let (tickets, final_height) = (Vec::from_iter(sequences.map(ticket)), Height(1));
+    let [arrivals, whole] =
+        [Arrival::Archived, Arrival::Credited].map(|it| vec![it; tickets.len()]);
+    let from_memory = Reply::Bulk(BulkReply::Progress { final_height, rebuilds: 0, arrivals });
+    let mut search = Arrivals::completing(&from_memory, tickets, final_height).unwrap();
+    let before = history.blocks_read();
+    let (steps, reply) = (1..).find_map(|step| Some((step, search.step(&history)?))).unwrap();
+    assert!(
+        matches!(reply, Reply::Bulk(BulkReply::Progress { arrivals, .. }) if arrivals == whole)
+    );
+    (steps, history.blocks_read() - before)
+}
+
+#[test]
+fn many_receipts_of_one_block_take_one_read_of_it_and_a_few_take_none() {
+    assert_eq!(look_up_arrivals(0..2000), (2, 1));
+    assert_eq!(look_up_arrivals((0..2000).step_by(100)), (1, 0));
 }
 
 #[test]

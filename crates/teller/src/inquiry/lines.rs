@@ -56,7 +56,9 @@ pub(crate) enum Topic {
     Arrivals,
     /// The same of the leader, who waits for one to arrive.
     Deliveries,
-    /// What became of a receipt whose record is on the disk.
+    /// What became of receipts that have arrived, and whose records are on the disk.
+    Archived,
+    /// The whole record of one such receipt, which may be in the object store.
     Recall,
     /// The record of a resent split's leg, while its block cannot be read.
     Debit,
@@ -162,7 +164,8 @@ impl Topic {
 
     /// How long a member may take before another is asked as well.
     pub(super) fn hedge_delay(self) -> Duration {
-        let reads_a_block = matches!(self, Self::Content | Self::Recall | Self::Single);
+        let reads_a_block =
+            matches!(self, Self::Content | Self::Archived | Self::Recall | Self::Single);
         Duration::from_millis(if reads_a_block { 600 } else { 150 })
     }
 
@@ -178,6 +181,7 @@ impl Topic {
             | Self::Holds
             | Self::Rebuilds
             | Self::Arrivals
+            | Self::Archived
             | Self::Deliveries => (MAX_BULK, 32),
             Self::Content => (MAX_PLACES, 4),
             Self::Probes | Self::KeyProbes => (MAX_PROBES, 32),
@@ -216,15 +220,22 @@ impl Teller {
                 Some(item.work.shard(&self.homes))
             }
             Topic::Content | Topic::Debit => item.place().map(|(shard, _)| shard),
-            Topic::Arrivals | Topic::Deliveries | Topic::Recall => {
+            Topic::Arrivals | Topic::Deliveries | Topic::Archived | Topic::Recall => {
                 item.ticket(entry.leg).map(|ticket| ticket.destination)
             }
         };
         let shard = shard.expect("a task has what its topic asks about");
+        // Behind a long line at each hop, no call would get through all its hops in time.
+        let is_later_hop = item.is_on_detour(entry.leg);
         let is_busy = |&payer: &_| self.calls.is_busy(payer);
         let busy_payer = scope.filter(|_| topic.members() > 1).filter(is_busy);
         let line = self.line_of(shard, topic, entry);
-        self.inquiries.line(line).queue.push(entry, busy_payer);
+        let queue = &mut self.inquiries.line(line).queue;
+        if is_later_hop {
+            queue.push_first(entry)
+        } else {
+            queue.push(entry, busy_payer)
+        }
         self.inquiries.lines.of(shard).waiting |= 1 << line.position();
     }
 
@@ -348,7 +359,9 @@ impl Teller {
                 self.gather(&entries, question).remove(0)
             }
             Topic::Probes | Topic::KeyProbes => self.probes_of(&entries),
-            Topic::Arrivals => Request::Bulk(Bulk::Arrivals(self.gather(&entries, Item::ticket))),
+            Topic::Arrivals | Topic::Archived => {
+                Request::Bulk(Bulk::Arrivals(self.gather(&entries, Item::ticket)))
+            }
             Topic::Rebuilds => Request::Bulk(Bulk::REBUILDS),
             Topic::Recall => Request::Delivery(self.gather(&entries, Item::ticket)[0]),
             Topic::Debit => Request::Query(Query::Taken(self.gather(&entries, Item::debit_id)[0])),

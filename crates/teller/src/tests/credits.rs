@@ -170,3 +170,47 @@ fn a_range_does_not_credit_a_payment_whose_block_a_rebuild_has_lost() {
     rig.run(100, read, execute);
     assert_eq!(rig.outcome(call), Err(Failure::Unavailable(None)));
 }
+
+/// So many resends of [`payment`], whose receipt was forwarded, in calls of a thousand. Gives how many
+/// are told of their credits within five seconds.
+fn resend_forwarded(count: usize, delay_ms: fn(NodeId, &Request) -> u64) -> usize {
+    let mut rig = Rig::new();
+    (rig.delay_ms, rig.timeout) = (delay_ms, Duration::from_secs(5));
+    let onward = Ticket { source: shard(1), destination: shard(0), sequence: Sequence(0) };
+    let read = |node, request: &Request| {
+        let arrival = match request {
+            Request::Delivery(_) => panic!("a receipt was asked about alone"),
+            Request::Bulk(Bulk::Watch { .. }) => Arrival::Archived,
+            _ if matches!(node, NodeId::Shard(it, _) if it == shard(1)) => Arrival::Onward(onward),
+            _ => Arrival::Credited,
+        };
+        after_payment(node, request, report(0, 1, 1000..1000, &[]), Some(arrival))
+    };
+    for _ in 0..count / 1000 {
+        rig.call(vec![pay(2, 1, 1, 5); 1000], WaitFor::Settled);
+        rig.run(1, read, execute);
+    }
+    rig.run(5100, read, execute);
+    let is_credited =
+        |it: &&Answer| matches!(it, Answer::Transfer(it) if it.status == Status::Credited);
+    rig.answers.values().flatten().filter(is_credited).count()
+}
+
+#[test]
+fn receipts_that_a_slow_disk_holds_are_still_asked_about_together() {
+    let delay_ms = |node, request: &Request| match (node, request) {
+        (NodeId::Shard(it, _), Request::Bulk(Bulk::Arrivals(_))) if it == shard(1) => 1100,
+        _ => 0,
+    };
+    assert_eq!(resend_forwarded(1000, delay_ms), 1000);
+}
+
+/// The payee's old shard tells of about 100,000 receipts in the time, and each resend asks it twice.
+#[test]
+fn more_resends_of_forwarded_payments_than_can_be_followed_in_time_do_not_all_fail() {
+    let delay_ms = |node, request: &Request| match (node, request) {
+        (NodeId::Shard(it, _), Request::Bulk(Bulk::Arrivals(_))) if it == shard(1) => 800,
+        _ => 0,
+    };
+    assert!(resend_forwarded(100_000, delay_ms) >= 30_000);
+}
