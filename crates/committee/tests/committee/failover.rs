@@ -178,6 +178,23 @@ fn a_member_that_cannot_win_does_not_keep_a_more_patient_one_from_standing() {
     }
 }
 
+/// Seats 0 and 1 lag. The others' links to them stand still for just long enough.
+#[test]
+fn a_region_whose_bad_links_have_cost_it_the_lead_does_not_win_that_back() {
+    for seed in 0..SEEDS {
+        let mut cluster = steady(seed);
+        let rivals = Rivals { priorities: [0, 0, 2, 2, 1].map(Some), round_trip: ms(70) };
+        for &at in ALL {
+            cluster.call(at, |member, _| member.set_rivals(rivals));
+        }
+        while cluster.member(0).leading().is_some() {
+            tick(&mut cluster, ALL, |it| it.from < 2 || it.to >= 2);
+        }
+        time_until(&mut cluster, ALL, |it| it.leader().is_some());
+        assert!(cluster.leader() >= Some(2), "seed {seed}");
+    }
+}
+
 #[test]
 fn an_idle_member_wakes_once_a_heartbeat() {
     let mut cluster = steady(0);

@@ -15,6 +15,8 @@ use crate::{Settings, effect::Outlet};
 /// Members learn of the same fault at different times. This is more than the widest such gap for
 /// a link, and the time that a report takes.
 const LINK_HOLD: Duration = Duration::from_millis(1300);
+/// Links that lose packets take each follower out of step for a moment, and seldom for this long.
+const MAKESHIFT_HOLD: Duration = Duration::from_millis(1500);
 /// The time that a follower is given to tell its leader what it found on its disk.
 const REPORT_TIME: Duration = Duration::from_millis(300);
 /// A lost link between two leaders costs little, and the one that has lost more should move first.
@@ -54,6 +56,7 @@ impl Holds {
         match reason {
             // A leader reports that it is slow only once that has lasted.
             Reason::Unfit | Reason::Drain | Reason::Named | Reason::Speed => Duration::ZERO,
+            Reason::Makeshift => MAKESHIFT_HOLD,
             Reason::Majority => LINK_HOLD,
             Reason::MainShard | Reason::Committees => LINK_HOLD + SURVEY_TIME,
             Reason::Disk => self.disk,
@@ -175,7 +178,7 @@ fn counter_for(reason: Reason) -> Option<Counter> {
             Some(Counter::LeadsPassedForLinks)
         }
         Reason::Disk => Some(Counter::LeadsPassedForDisk),
-        Reason::Speed => Some(Counter::LeadsPassedForSpeed),
+        Reason::Speed | Reason::Makeshift => Some(Counter::LeadsPassedForSpeed),
         Reason::Drain | Reason::Named | Reason::Priority => Some(Counter::LeadsPassedForPlacement),
     }
 }
@@ -215,6 +218,11 @@ mod tests {
     #[test]
     fn a_role_that_never_finishes_is_waited_for_only_a_second() {
         assert_eq!(attempts_ms(false, |_| Some(Reason::Speed))[0], 1000);
+    }
+
+    #[test]
+    fn a_slow_leader_gives_its_best_heir_time_to_get_in_step() {
+        assert_eq!(attempts_ms(true, |_| Some(Reason::Makeshift))[0], 1500);
     }
 
     #[test]

@@ -43,6 +43,8 @@ pub(super) enum Reason {
     Committees,
     Drain,
     Speed,
+    /// The same, but the heir would pass the lead on to a member that is out of step for now.
+    Makeshift,
     Named,
     Priority,
     Nodes,
@@ -114,9 +116,18 @@ impl Facts {
             // What cost one member the lead may be its whole region's trouble.
             Some(Reason::Priority) if self.is_on_probation(standing.priority) => self.detour(&own),
             Some(Reason::Speed) if self.is_congested() => self.detour(&own),
+            Some(Reason::Speed) if self.has_better_than(&standing) => {
+                Some(Move { heir, reason: Reason::Makeshift })
+            }
             Some(reason) => Some(Move { heir, reason }),
             None => self.detour(&own),
         }
+    }
+
+    /// Whether a follower that the leader reaches stands higher than `heir`, in step or not.
+    fn has_better_than(&self, heir: &Standing) -> bool {
+        let links = self.reports[self.leader.index()].map(|it| it.links).unwrap_or_default();
+        self.best(|seat, _| links[seat.index()].is_some()).is_some_and(|(_, best)| best > *heir)
     }
 
     /// The first of two moves, to a member that would serve more and has no link to the leader.

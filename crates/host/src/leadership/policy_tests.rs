@@ -276,3 +276,15 @@ fn a_preferred_member_that_lags_campaigns_after_one_that_has_no_priority() {
     let [lagging, preferred, plain, ..] = model.members.map(|it| campaign_priority(&it));
     assert!(lagging < plain && plain < preferred);
 }
+
+#[test]
+fn a_slow_leader_takes_an_heir_that_would_pass_the_lead_on_only_as_a_makeshift() {
+    let mut model = Model::with(&[Preferred(2), Preferred(3)]);
+    (model.members[0].pace, model.members[0].cost_us) = (Pace::Slow, Some(400_000));
+    let next_move = |in_step: &[usize]| {
+        let in_step = std::array::from_fn(|at| in_step.contains(&at));
+        Facts { in_step, ..model.facts(0) }.next_move().map(|it| (it.heir.index(), it.reason))
+    };
+    assert_eq!(next_move(&[4]), Some((4, Reason::Makeshift)));
+    assert_eq!(next_move(&[3, 4]), Some((3, Reason::Speed)));
+}
