@@ -114,7 +114,13 @@ impl Leader {
             _ => return,
         };
         match self.beyond_relay {
-            Some(unreached) if leader == unreached && seat != leader => return,
+            Some(unreached) if leader == unreached && seat != leader => {
+                // A relay that has answered no probe either gives its place to this member.
+                if seat == self.seat || now >= self.heard_at + 2 * SILENCE {
+                    (self.seat, self.heard_at) = (seat, now);
+                }
+                return;
+            }
             Some(_) => (self.beyond_relay, self.silences[leader.index()]) = (None, None),
             None if now < self.heard_at + SILENCE => return,
             None if seat != leader && self.is_out_of_reach(now, leader) => {
@@ -141,17 +147,18 @@ impl Leader {
     /// The member to ask who leads, if the leader has said nothing since `owes_since`, or has a relay.
     fn next_to_probe(&mut self, now: Time, owes_since: Time) -> Option<Seat> {
         let silent_since = self.heard_at.max(owes_since);
-        if (now < silent_since + SILENCE && !self.is_relay()) || now < self.next_probe {
+        let is_silent = now >= silent_since + SILENCE;
+        if !(is_silent || self.is_relay()) || now < self.next_probe {
             return None;
         }
         self.probes += 1;
-        if let Some(leader) = self.beyond_relay {
+        if let Some(leader) = self.beyond_relay.filter(|_| !is_silent) {
             self.next_probe = now + SILENCE;
             return Some([leader, self.seat][self.probes % 2]);
         }
         self.note_silence(self.seat, silent_since, now);
         self.next_probe = now + PROBE_INTERVAL;
-        self.seat.others().nth(self.probes % (SEATS - 1))
+        self.beyond_relay.unwrap_or(self.seat).others().nth(self.probes % (SEATS - 1))
     }
 }
 

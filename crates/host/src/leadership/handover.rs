@@ -30,6 +30,8 @@ const HOMEWARD_TURNS: u32 = 64;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A transfer that fails has held up the log, so the next one waits this long.
 const RETRY: Duration = Duration::from_secs(3);
+/// The same for a slow leader, which holds it up anyway. Its links may lose several transfers in a row.
+const SLOW_RETRY: Duration = Duration::from_secs(1);
 
 /// How long the policy must have wanted a move before it is made.
 #[derive(Clone, Copy)]
@@ -67,7 +69,11 @@ impl Holds {
 
     /// An unfit leader serves nobody, so it opens its log only long enough for a barrier to get in.
     fn after_failure(&self, reason: Reason) -> Duration {
-        if reason == Reason::Unfit { self.heartbeat } else { RETRY }
+        match reason {
+            Reason::Unfit => self.heartbeat,
+            Reason::Speed => SLOW_RETRY,
+            _ => RETRY,
+        }
     }
 }
 
@@ -213,6 +219,7 @@ mod tests {
     #[test]
     fn a_leader_that_can_serve_rests_after_a_transfer_has_failed() {
         assert_eq!(attempts_ms(true, |_| Some(Reason::Drain))[..3], [0, 3500, 7000]);
+        assert_eq!(attempts_ms(true, |_| Some(Reason::Speed))[..3], [0, 1500, 3000]);
     }
 
     #[test]

@@ -94,6 +94,33 @@ fn a_follower_relays_to_a_leader_that_is_out_of_reach_until_it_is_back() {
     assert!(!is_follower(rig.sent.last().unwrap().0));
 }
 
+/// The others elect seat 4, or else go on following a leader that only they reach.
+#[test]
+fn a_relay_that_falls_silent_is_soon_left() {
+    for named in [Seat::ALL[4], Seat::ALL[0]] {
+        let mut rig = Rig::new();
+        rig.timeout = Duration::from_secs(4);
+        let mut pay_while = |key, milliseconds, gone: [Seat; 2], leader| {
+            let is_heard = |node: NodeId| node.seat().is_some_and(|it| !gone.contains(&it));
+            let read = |node: NodeId, request: &Request| match request {
+                _ if !is_heard(node) => None,
+                Request::Bulk(Bulk::Watch { .. }) if node.seat() != Some(leader) => {
+                    Some(Err(Refusal::NotLeader(leader)))
+                }
+                _ => honest(node, request),
+            };
+            let call = rig.call([pay(2, key, 4, 5)], WaitFor::Settled);
+            rig.run(milliseconds, read, |node, it| execute(node, it).filter(|_| is_heard(node)));
+            assert!(rig.answers.contains_key(&call), "payment {key} is late");
+            assert_eq!(rig.outcome(call), Ok((Status::Credited, false)));
+            rig.relays.last().and_then(|it| it.seat()).unwrap()
+        };
+        let relay = pay_while(1, 3000, [Seat::ALL[0]; 2], Seat::ALL[0]);
+        assert_ne!(relay, named);
+        pay_while(2, 1500, [Seat::ALL[0], relay], named);
+    }
+}
+
 #[test]
 fn a_retry_is_told_of_its_debit_and_a_status_check_is_refused_while_the_payees_shard_is_down() {
     let task = pay(2, 1, 1, 5);
