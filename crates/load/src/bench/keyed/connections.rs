@@ -1,6 +1,14 @@
 //! One thread's connections to the tellers, which are made before the run starts.
 
-use std::{error::Error, path::PathBuf, sync::Arc, time::Instant};
+use std::{
+    error::Error,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use http_body_util::BodyExt;
@@ -101,6 +109,8 @@ pub(super) struct Teller {
 struct Dialer {
     url: Uri,
     tls: Option<TlsConnector>,
+    /// Set whenever a connection of HTTP/2 brings anything.
+    has_heard: Arc<AtomicBool>,
 }
 
 enum Pool {
@@ -169,13 +179,17 @@ impl Tellers {
 }
 
 impl Teller {
-    async fn connect(address: &TellerAddress, is_http_2: bool, count: usize) -> Fallible<Self> {
+    pub(super) async fn connect(
+        address: &TellerAddress,
+        is_http_2: bool,
+        count: usize,
+    ) -> Fallible<Self> {
         let url: Uri = address.url.parse()?;
         let is_secure = url.scheme_str() == Some("https");
         let host = url.authority().ok_or("the URL names no host")?.to_string();
         let authorization: HeaderValue = format!("Bearer {}", address.token).parse()?;
         let tls = is_secure.then(|| connector(address, is_http_2)).transpose()?;
-        let dialer = Dialer { url, tls };
+        let dialer = Dialer { url, tls, has_heard: Arc::default() };
         // Only this tells why a teller cannot be reached.
         drop(dialer.clone().dial().await?);
         let pool = if is_http_2 {
@@ -223,6 +237,11 @@ impl Teller {
         }
     }
 
+    /// Whether it has sent anything over HTTP/2 since this was last asked.
+    pub(super) fn take_sign_of_life(&self) -> bool {
+        self.dialer.has_heard.swap(false, Relaxed)
+    }
+
     /// Makes a call, and reads the whole answer.
     pub(super) async fn call(&self, request: Request<'_>, end: Instant) -> Result<Response, Lost> {
         let (origin, connections) = match &self.pool {
@@ -257,7 +276,8 @@ impl Teller {
                 return Some(pending);
             }
         }
-        if connections.len() >= MAX_HTTP_2_CONNECTIONS {
+        let is_slow_to_accept = connections.iter().any(http2::Connection::is_late);
+        if is_slow_to_accept || connections.len() >= MAX_HTTP_2_CONNECTIONS {
             return None;
         }
         connections.push(self.dialer.open());
@@ -304,7 +324,7 @@ impl Http1Pool {
 
 impl Dialer {
     fn open(&self) -> http2::Connection {
-        http2::Connection::open(self.clone().dial())
+        http2::Connection::open(self.clone().dial(), self.has_heard.clone())
     }
 
     /// The same connection if it still works, and otherwise a new one.

@@ -11,12 +11,13 @@ use std::{
 use futures_util::future::join_all;
 use tokio::time::sleep_until;
 
-use super::connections::{Lost, Request, Teller};
+use super::connections::{Request, Teller};
 
 /// How often each teller is probed, and how long it has to answer. One that is down must also connect
 /// in that time, which takes three round trips.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// A teller is down once it has missed so many probes in a row that another teller has answered.
+/// A teller is down once it has sent nothing at all through so many probes in a row, while another has.
+/// One that is overloaded is late with probes, but its open calls must not be made again elsewhere.
 const MISSES: u32 = 2;
 
 pub(super) struct Outages {
@@ -38,14 +39,13 @@ impl Outages {
         loop {
             let end = Instant::now() + PROBE_INTERVAL;
             let probes = tellers.iter().map(|it| it.call(Request::get("/livez"), end));
-            let answers = join_all(probes).await;
-            let is_alive = |it: &_| !matches!(it, Err(Lost::Unsent | Lost::Unanswered));
-            let are_alive = Vec::from_iter(answers.iter().map(is_alive));
+            join_all(probes).await;
+            sleep_until(end.into()).await;
+            let are_alive = Vec::from_iter(tellers.iter().map(Teller::take_sign_of_life));
             self.note(&are_alive).into_iter().for_each(|down| tellers[down].reconnect());
             if are_alive.contains(&true) {
                 tellers.iter().for_each(Teller::check_connections);
             }
-            sleep_until(end.into()).await;
         }
     }
 
@@ -65,7 +65,58 @@ impl Outages {
 
 #[cfg(test)]
 mod tests {
+    use hyper::body::Bytes;
+    use tokio::{net::TcpListener, sync::mpsc};
+
     use super::*;
+    use crate::bench::keyed::connections::TellerAddress;
+
+    /// A teller that answers every call. If it is given a way to report its probes, it answers none of those.
+    async fn teller(probes: Option<mpsc::UnboundedSender<()>>) -> Teller {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                socket.set_nodelay(true).unwrap();
+                tokio::spawn(serve(socket, probes.clone()));
+            }
+        });
+        let address = TellerAddress { url, token: String::new(), authority: None };
+        Teller::connect(&address, true, 1).await.unwrap()
+    }
+
+    async fn serve(socket: tokio::net::TcpStream, probes: Option<mpsc::UnboundedSender<()>>) {
+        let Ok(mut server) = h2::server::Builder::new().handshake::<_, Bytes>(socket).await else {
+            return;
+        };
+        let mut held = Vec::new();
+        while let Some(Ok((request, mut respond))) = server.accept().await {
+            if let Some(probes) = probes.as_ref().filter(|_| request.uri().path() == "/livez") {
+                _ = probes.send(());
+                held.push(respond);
+            } else {
+                _ = respond.send_response(hyper::Response::new(()), true);
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_teller_that_is_too_busy_for_its_probes_keeps_its_calls() {
+        let (report, probes) = mpsc::unbounded_channel();
+        let (tellers, outages) =
+            ([teller(None).await, teller(Some(report)).await], Outages::new(2));
+        let calls = async {
+            while probes.len() <= 2 * MISSES as usize {
+                let end = Instant::now() + Duration::from_secs(3600);
+                assert!(tellers[1].call(Request::get("/"), end).await.is_ok());
+                assert!(!outages.is_down(1));
+            }
+        };
+        tokio::select! {
+            () = outages.watch(&tellers) => unreachable!(),
+            () = calls => {}
+        }
+    }
 
     #[test]
     fn tellers_are_down_after_two_misses_that_are_not_the_callers_own_fault() {

@@ -74,7 +74,8 @@ impl Router {
         }
         let teller = self.choose(in_turn);
         let (answer, was_resent) = self.hedged_call(kind, (teller, turn), request, end).await;
-        let was_cut_short = answer == Err(Lost::Unanswered) && Instant::now() < end;
+        let was_cut_short =
+            matches!(answer, Err(Lost::Unsent | Lost::Unanswered)) && Instant::now() < end;
         if answer.is_ok() || !(was_cut_short || self.outages.is_down(teller)) {
             return (answer, was_resent);
         }

@@ -11,7 +11,10 @@ use std::{
     future::poll_fn,
     io,
     pin::{Pin, pin},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, Waker, ready},
 };
 
@@ -38,6 +41,17 @@ struct Shared {
     writer: Option<Waker>,
     /// How often it has been checked since it last brought anything, or had no calls.
     checks: u32,
+    dial: Dial,
+    /// Set whenever it brings anything. A teller's connections share it.
+    has_heard: Arc<AtomicBool>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Dial {
+    UnderWay,
+    /// It has given its calls back, and takes no more until it has a socket.
+    Late,
+    Done,
 }
 
 /// A call that has no answer yet. Dropping it cancels the call.
@@ -51,12 +65,20 @@ impl Connection {
     /// It takes calls at once, and sends them when `dial` has given it a socket.
     pub(super) fn open<S: AsyncRead + AsyncWrite + Send, E: Send>(
         dial: impl Future<Output = Result<S, E>> + Send + 'static,
+        has_heard: Arc<AtomicBool>,
     ) -> Self {
-        let shared = Shared { session: Session::new(), writer: None, checks: 0 };
+        let shared = Shared {
+            session: Session::new(),
+            writer: None,
+            checks: 0,
+            dial: Dial::UnderWay,
+            has_heard,
+        };
         let shared = Arc::new(Mutex::new(shared));
         let connection = Self(shared.clone());
         tokio::spawn(async move {
             let Ok(socket) = dial.await else { return shared.lock().session.end(Lost::Unsent) };
+            shared.lock().note_dialled();
             let (mut socket, mut buffer) = (pin!(socket), vec![0; READ_BYTES]);
             // However it ends, its callers can only try again.
             _ = poll_fn(|context| shared.lock().exchange(context, socket.as_mut(), &mut buffer))
@@ -71,6 +93,11 @@ impl Connection {
         self.0.lock().session.is_closing()
     }
 
+    /// Whether it has long been waiting for its socket.
+    pub(super) fn is_late(&self) -> bool {
+        self.0.lock().dial == Dial::Late
+    }
+
     /// Fails its open calls, and takes no more.
     pub(super) fn abort(&self) {
         self.0.lock().session.end(Lost::Unanswered);
@@ -83,6 +110,11 @@ impl Connection {
         shared.checks = silent_checks + u32::from(shared.session.has_calls());
         match silent_checks {
             0 => return,
+            // A busy teller is slow to accept, and another dial would only lengthen its line.
+            SILENT_CHECKS.. if shared.dial != Dial::Done => {
+                shared.dial = Dial::Late;
+                shared.session.unsend();
+            }
             SILENT_CHECKS.. => shared.session.end(Lost::Unanswered),
             _ => shared.session.ping(),
         }
@@ -92,6 +124,9 @@ impl Connection {
     /// Begins a call, if there is room for one.
     pub(super) fn send(&self, origin: &Origin, request: Request) -> Option<Pending> {
         let mut shared = self.0.lock();
+        if shared.dial == Dial::Late {
+            return None;
+        }
         let (stream, answer) = shared.session.send(origin, request)?;
         shared.wake_writer();
         Some(Pending { shared: self.0.clone(), stream: Some(stream), answer })
@@ -125,6 +160,10 @@ impl Drop for Pending {
 }
 
 impl Shared {
+    fn note_dialled(&mut self) {
+        (self.dial, self.checks) = (Dial::Done, 0);
+    }
+
     fn wake_writer(&mut self) {
         self.writer.take().into_iter().for_each(Waker::wake);
     }
@@ -143,6 +182,7 @@ impl Shared {
             }
             self.session.receive(read.filled()).ok_or(io::ErrorKind::InvalidData)?;
             self.checks = 0;
+            self.has_heard.store(true, Relaxed);
             read.clear();
         }
         if self.session.is_over() {

@@ -117,6 +117,13 @@ impl Session {
         self.streams.drain().for_each(|(_, stream)| stream.tell(Err(lost)));
     }
 
+    /// Takes back every call. Nothing may have been written yet.
+    pub(super) fn unsend(&mut self) {
+        let fresh =
+            Self { next_stream: self.next_stream, is_closing: self.is_closing, ..Self::new() };
+        std::mem::replace(self, fresh).end(Lost::Unsent);
+    }
+
     /// Begins a call, if there is room for one.
     pub(super) fn send(
         &mut self,

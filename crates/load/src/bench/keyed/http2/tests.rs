@@ -15,7 +15,7 @@ type Server = server::Connection<DuplexStream, Bytes>;
 
 async fn pair(builder: &server::Builder) -> (Connection, Server) {
     let (near, far) = tokio::io::duplex(1000);
-    let connection = Connection::open(async { Ok::<_, Infallible>(near) });
+    let connection = Connection::open(async { Ok::<_, Infallible>(near) }, Arc::default());
     (connection, builder.handshake(far).await.unwrap())
 }
 
@@ -102,7 +102,7 @@ async fn a_call_that_is_given_up_leaves_its_place_to_another() {
 
 #[tokio::test]
 async fn calls_on_a_connection_that_breaks_are_unsent_only_if_it_was_never_made() {
-    let never = Connection::open(async { Err::<DuplexStream, _>(()) });
+    let never = Connection::open(async { Err::<DuplexStream, _>(()) }, Arc::default());
     assert_eq!(send(&never, Request::get("/200")).unwrap().answer().await, Err(Lost::Unsent));
 
     let (connection, server) = pair(&server::Builder::new()).await;
@@ -138,4 +138,24 @@ async fn a_call_may_take_any_time_while_its_server_answers_pings() {
     }
     echo(held).await;
     assert_eq!(call.answer().await.unwrap().status, 200);
+}
+
+#[tokio::test]
+async fn a_slow_dial_gives_its_calls_back_and_goes_on() {
+    let (socket, dial) = oneshot::channel();
+    let connection = Connection::open(dial, Arc::default());
+    let call = send(&connection, Request::get("/500")).unwrap();
+    (0..=SILENT_CHECKS).for_each(|_| connection.check());
+    assert_eq!(call.answer().await, Err(Lost::Unsent));
+    assert!(!connection.is_closing() && send(&connection, Request::get("/500")).is_none());
+
+    let (near, far) = tokio::io::duplex(1000);
+    socket.send(near).unwrap();
+    let mut server: Server = server::handshake(far).await.unwrap();
+    let call = send(&connection, Request::get("/200")).unwrap();
+    let first = server.accept().await.unwrap().unwrap();
+    tokio::spawn(serve(server));
+    echo(first).await;
+    assert_eq!(call.answer().await.unwrap().status, 200);
+    assert!(connection.0.lock().has_heard.load(Relaxed));
 }
