@@ -29,6 +29,8 @@ const STUTTER_WINDOW: Duration = Duration::from_millis(1500);
 /// What losing every packet would count as, in proportion. So 5% counts as 100 ms, which is about
 /// what it adds to the slowest acknowledgements.
 const LOSS_COST: Duration = Duration::from_secs(2);
+/// A link that costs so much, beside two that lose far less, does not owe that to chance.
+const HEAVY_LOSS: Duration = Duration::from_millis(150);
 /// A timer that is no later than this is on time.
 const TIMER_SLACK: Duration = Duration::from_millis(5);
 /// A host that steals time in bursts leaves long calm stretches between them, so its stalls are
@@ -236,6 +238,12 @@ impl Meter {
         let mut costs: Vec<_> = first.links.iter().zip(&last.links).filter_map(cost).collect();
         costs.sort();
         costs.pop();
+        // The trouble may be that of a region with two seats.
+        if let [_, second, third] = costs[..]
+            && third >= HEAVY_LOSS.max(4 * second)
+        {
+            costs.pop();
+        }
         costs.iter().sum::<Duration>().checked_div(costs.len() as u32)
     }
 }
@@ -253,5 +261,25 @@ impl<T> Window<T> {
 impl Window<Duration> {
     fn mean(&self) -> Option<Duration> {
         self.0.iter().map(|(_, sample)| *sample).sum::<Duration>().checked_div(self.0.len() as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The cost of losing so many of a hundred segments on the link to each colleague.
+    fn loss_ms(lost: [u32; SEATS - 1]) -> u128 {
+        let (mut meter, mut vitals) = (Meter::default(), Vitals::default());
+        meter.note_vitals(Moment::default(), vitals);
+        vitals.links[1..].copy_from_slice(&lost.map(|lost| Segments { sent: 100, lost }));
+        meter.note_vitals(Moment::default(), vitals);
+        meter.loss().unwrap().as_millis()
+    }
+
+    #[test]
+    fn a_regions_lost_packets_count_against_its_own_members_and_no_others() {
+        let (inside, outside, lone) = ([0, 20, 20, 20], [20, 20, 0, 0], [5, 3, 7, 9]);
+        assert_eq!([inside, outside, lone].map(loss_ms), [266, 0, 100]);
     }
 }
