@@ -5,6 +5,7 @@ Each has an expected failure.
 | Id | Is a fix possible? | What was done |
 |---|---|---|
 | ZF8 | [No](845-a-restore-says-only-what-it-knows.md#no-teller-can-refuse-a-lost-sweep-that-nothing-shows) | |
+| YF5 | Yes, if a backup read each refund's request, and not only its records | [Every leg that is named by its own id has its effect.](../bugs/yf5-an-old-refund-had-no-effect.md) No money moves wrongly. |
 | X10 | [No](../bugs/x10-a-short-backup-did-not-say-so.md#no-more-is-possible) | |
 | X11 | [Not for an old ledger that reaches no store](846-one-of-a-family-runs.md#what-is-left) | Two restored ledgers now find each other. |
 | RV10 | [No](../bugs/rv10-a-backup-without-its-roster.md#what-no-restore-can-know) | A flag was weighed. It would stop a whole backup of the first release, which must open for good, to save a currency's name. |

@@ -104,6 +104,26 @@ def test_a_lost_sweep_that_nothing_shows_takes_no_later_money(site, trigger):
     promise(teller.balance(vault) <= 500, answer)
 
 
+@open_bug("YF5")
+def test_an_old_refund_of_a_later_leg_has_an_effect(site, trigger):
+    old = Deployed(site).init().boot()
+    teller = old.custodian()
+    payer, *shops = map(teller.open, ["payer", "shop", "courier"])
+    old.pay(0, payer, 100)
+    split = {"from": payer, "legs": [{"to": it, "amount": "10"} for it in shops]}
+    refunds = f"transfers/{teller.post('transfers', split).ok()['id']}/refunds"
+    refund = {"leg": 1 if trigger else 0}
+    teller.post(refunds, refund, "refund").ok()
+    old.ask("backup", "backup")
+    old.kill_all()
+    new = Deployed(site, "new").restore("backup", old).boot()
+    new.appoint()
+    new.local("teller", "accept-restore", "--config", "teller")
+    answer = new.serve().post(refunds, refund, "refund")
+    assert answer["reason"] == "restored_ledger"
+    promise(answer.get("effect") == "paid", answer)
+
+
 @open_bug("X10")
 def test_a_last_backup_from_a_stale_store_lacks_no_final_payment(site, trigger):
     old = Deployed(site).init().boot()
