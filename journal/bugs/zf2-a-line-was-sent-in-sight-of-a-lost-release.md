@@ -18,8 +18,6 @@ Python's `transfer_for` had the same flaw. It now waits until the returns and re
 
 That left one attempt which stayed on its way through a whole signed loss. So the attempt now names that record in the header `Kedge-Rests-On`. The node notes the shard's count of rebuilds, reads the record, and gives the orders to no other committee. A query parameter was tried first, and nodes of the release refuse one that they do not know. They ignore the header, so the gap stays until they are rolled.
 
-A batch whose payers are on several shards is checked at the node too, but is not bound to a committee. It can still pay twice if a whole signed loss fits within that node's few seconds of trying.
-
 ## Cost
 
 One question for each shard, and two fewer for each single line. A payer that moves during a run has its statement read again. A Python bill takes one more read for each attempt, and for each page after the first. Its node takes two more.

@@ -18,6 +18,23 @@ class Delayed(Exception):
     """It has the connections and the request of a payment that is still on its way."""
 
 
+def test_bills_of_payers_on_two_shards_are_paid_by_one_batch(site):
+    ledger = Deployed(site, shards=2).init().boot()
+    (first,) = ledger.open(1)
+    payers = [first, first + 1]
+    ledger.ask("open", payers[1], "--owner", ledger.local("key", "show", "owner.key"))
+    for payer in payers:
+        ledger.ask("pay", 0, payer, 100)
+        ledger.pay(payer, 0, 1, "--key", "owner.key")
+    key = kedge.Key.load(site.root / "owner.key")
+    with kedge.Client(ledger.folder / "cluster.toml", timeout=TIMEOUT_S) as client:
+        terms = {"nonce": 0, "payee": 0, "amount": 30, "reference": "rent"}
+        bills = [client.transfer_for(kedge.Transfer(payer=it, **terms)) for it in payers]
+        assert {it.rests_on[0] for it in bills} == {0, 1}
+        client.submit(client.sign(key, *bills))
+    assert [ledger.node().balance(it) for it in payers] == [69, 69]
+
+
 def test_an_attempt_that_outlasts_a_loss_pays_only_if_what_it_rests_on_is_kept(site, monkeypatch):
     ledger = Deployed(site).init().boot()
     payers = ledger.open(2)

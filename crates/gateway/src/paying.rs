@@ -157,16 +157,16 @@ async fn submit_on(
     let began = Instant::now();
     let homes = orders.body.0.iter().map(|it| Some(client.shard_of(it.id().payer)));
     stakes.wait_for(&homes.collect(), false)?;
-    let committee = premises.check(&client, &orders.body).await?;
+    let committees = premises.check(&client, &orders.body).await?;
     let client = client.with_timeout(timeout.saturating_sub(began.elapsed()));
-    Ok(submit_within_shares(&client, (orders, committee), stage, stakes)?.await)
+    Ok(submit_within_shares(&client, (orders, Some(committees)), stage, stakes)?.await)
 }
 
 /// It refuses orders whose own shard has its share already. If it is a later stage that has no
 /// room, the payment is made all the same, and is answered as soon as it is acknowledged.
 fn submit_within_shares(
     client: &Client,
-    (orders, only_to): (Signed<Orders>, Option<(ShardId, u64)>),
+    (orders, only_to): (Signed<Orders>, Option<Vec<(ShardId, u64)>>),
     stage: Stage,
     mut stakes: Stakes,
 ) -> Result<impl Future<Output = Vec<Fate>> + use<>, Error> {

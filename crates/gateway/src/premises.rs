@@ -3,6 +3,8 @@
 //! The signer checks that before each attempt, but a shard can lose blocks while one is on its way. So the
 //! node checks again, and then gives the orders to no later committee.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::try_join_all;
 use kedge_api::{Error, Malformed, number};
 use kedge_client::Client;
@@ -44,23 +46,21 @@ impl Premises {
         })
     }
 
-    /// Fails if one is lost. Otherwise it gives the shard of `orders`, if they have only one, and the count of
-    /// rebuilds that this had before the check.
+    /// Fails if one is lost. Otherwise it gives each shard of `orders`, with the count of rebuilds that it
+    /// had before the check.
     pub(crate) async fn check(
         &self,
         client: &Client,
         orders: &Orders,
-    ) -> Result<Option<(ShardId, u64)>, Error> {
+    ) -> Result<Vec<(ShardId, u64)>, Error> {
         if self.0.iter().any(|it| client.known_roster().committee(it.shard).is_none()) {
             client.roster().await?;
         }
-        let mut homes = orders.0.iter().map(|it| client.shard_of(it.id().payer));
-        let committee = match homes.next().filter(|&first| homes.all(|it| it == first)) {
-            Some(home) => Some((home, client.rebuilds_of(home).await?)),
-            None => None,
-        };
+        let homes = BTreeSet::from_iter(orders.0.iter().map(|it| client.shard_of(it.id().payer)));
+        let counts =
+            try_join_all(Vec::from_iter(homes.iter().map(|&it| client.rebuilds_of(it)))).await?;
         try_join_all(Vec::from_iter(self.0.iter().map(|it| it.ensure_kept(client)))).await?;
-        Ok(committee)
+        Ok(homes.into_iter().zip(counts).collect())
     }
 }
 

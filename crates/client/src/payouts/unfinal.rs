@@ -57,7 +57,11 @@ impl Client {
         while payer.is_none_or(|it| self.home_of(it) == sight.home) {
             let (pipeline, mut events) = self.pipeline();
             let submission = remaining().submission(order.clone(), Stage::Acknowledged);
-            pipeline.submit_to(Some((sight.home.shard, sight.rebuilds)), submission, uncertain);
+            pipeline.submit_to(
+                Some([(sight.home.shard, sight.rebuilds)].into()),
+                submission,
+                uncertain,
+            );
             let (mut fate, mut is_over) = (Fate::Unknown, false);
             while !is_over && let Some(batch) = events.recv().await {
                 for event in batch.into_iter().filter(|it| it.index == 0) {

@@ -187,7 +187,7 @@ fn a_submission_for_one_committee_is_not_sent_again_to_its_successor() {
         Submission { tag: 0, orders, until: Stage::Final, give_up: None, deadline: now };
     let job = Job::new(submission, tokio::sync::mpsc::unbounded_channel().0, false);
     let (mut queue, reports) = (Queue::default(), &mut Reports::default());
-    queue.push(Job { only_to: Some((shard, 0)), ..job }, now, reports);
+    queue.push(Job { only_to: Some([(shard, 0)].into()), ..job }, now, reports);
     for (rebuilds, sent) in [(0, 1), (0, 1), (6, 0)] {
         queue.end_strangers((shard, rebuilds), now, reports);
         assert_eq!(queue.send(now).len(), sent);
