@@ -5,6 +5,9 @@
 //! served at full speed, however much more is offered. A connection that has waited too long is
 //! [late](Backlog::is_late), and its server turns its calls away. The line then shrinks to what the
 //! thread can serve in time, and it never runs dry.
+//!
+//! A connection of HTTP/2 is shed whole, so only those with the largest backlogs are. To shed a small
+//! one saves little, costs a handshake, and makes a steady caller pay for another's surge.
 
 use std::{
     collections::BTreeMap,
@@ -35,6 +38,10 @@ const TURN_BYTES: usize = 256 << 10;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The same once the line has not been empty for that long, since it is then no burst.
 const SHORT_PATIENCE: Duration = Duration::from_millis(250);
+/// After this long, a connection is worth shedding however little it brings.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+/// What each backlog that is measured leaves of the weight of the earlier ones.
+const FADING: f64 = 63.0 / 64.0;
 
 /// Reads give way to payments sooner: after the first wait, in a line that has stood for the second.
 const READS_PATIENCE: (Duration, Duration) =
@@ -63,6 +70,8 @@ struct Line {
     length: usize,
     /// Since when somebody has waited in every pass.
     standing_since: Option<Instant>,
+    /// The sum of the backlogs that have lately waited long, in bytes, and the sum of their squares.
+    backlogs: (f64, f64),
 }
 
 /// Somebody who takes turns.
@@ -160,6 +169,13 @@ impl Drop for Place {
 }
 
 impl Line {
+    /// Notes a backlog, and tells whether it is at least half of the one that the usual byte waits in.
+    fn is_large(&mut self, backlog_bytes: u64) -> bool {
+        let ((sum, squares), bytes) = (self.backlogs, backlog_bytes as f64);
+        self.backlogs = (sum * FADING + bytes, squares * FADING + bytes * bytes);
+        2.0 * bytes * sum >= squares
+    }
+
     fn next_ticket(&mut self) -> u64 {
         self.last_ticket += 1;
         self.last_ticket
@@ -171,6 +187,7 @@ impl Line {
 pub(crate) struct Backlog {
     waited_us: AtomicU64,
     is_late: AtomicBool,
+    is_worth_shedding: AtomicBool,
     is_late_for_reads: AtomicBool,
 }
 
@@ -183,6 +200,11 @@ impl Backlog {
     /// Whether that was too long.
     pub(crate) fn is_late(&self) -> bool {
         self.is_late.load(Relaxed)
+    }
+
+    /// Whether it was too long, and the connection is among those that bring the most.
+    pub(crate) fn is_worth_shedding(&self) -> bool {
+        self.is_worth_shedding.load(Relaxed)
     }
 
     /// Whether reads should be refused, to leave the time to payments.
@@ -198,28 +220,50 @@ pub(crate) struct Paced {
     visitor: Arc<Visitor>,
     backlog: Arc<Backlog>,
     turn_bytes: usize,
+    /// Whether this turn's backlog is large, once that has mattered.
+    is_large: Option<bool>,
     /// A time at which a turn ended, and how much of what then lay in the socket is still there.
     mark: Option<(Instant, u64)>,
 }
 
 impl Paced {
     pub(crate) fn new(socket: TcpStream, place: Place, visitor: Arc<Visitor>) -> Self {
-        Self { socket, place, visitor, backlog: Arc::default(), turn_bytes: 0, mark: None }
+        Self {
+            socket,
+            place,
+            visitor,
+            backlog: Arc::default(),
+            turn_bytes: 0,
+            is_large: None,
+            mark: None,
+        }
     }
 
     pub(crate) fn backlog(&self) -> Arc<Backlog> {
         self.backlog.clone()
     }
 
-    fn note_turn(&self, Turn { waited, patience, is_late_for_reads }: Turn) {
-        let is_late = patience.is_some_and(|it| waited > it || self.visitor.is_pest());
+    /// The turn's latest read has brought so many `bytes`.
+    fn note_turn(&mut self, Turn { waited, patience, is_late_for_reads }: Turn, bytes: usize) {
+        let is_pest = patience.is_some() && self.visitor.is_pest();
+        let is_late = is_pest || patience.is_some_and(|it| waited > it);
+        let is_worth_shedding =
+            is_late && (is_pest || waited > LONGEST_PATIENCE || self.is_large(bytes));
+        self.backlog.is_worth_shedding.store(is_worth_shedding, Relaxed);
         self.backlog.waited_us.store(waited.as_micros() as u64, Relaxed);
         self.backlog.is_late.store(is_late, Relaxed);
         self.backlog.is_late_for_reads.store(is_late_for_reads, Relaxed);
     }
 
+    fn is_large(&mut self, read_bytes: usize) -> bool {
+        *self.is_large.get_or_insert_with(|| {
+            let unread_bytes = rustix::io::ioctl_fionread(&self.socket).unwrap_or(0);
+            self.place.intake.line.lock().is_large(unread_bytes + read_bytes as u64)
+        })
+    }
+
     fn note_empty(&mut self) {
-        (self.turn_bytes, self.mark) = (0, None);
+        (self.turn_bytes, self.is_large, self.mark) = (0, None, None);
         self.place.leave();
     }
 
@@ -234,7 +278,7 @@ impl Paced {
                 Some(mark) => mark,
                 None => (Instant::now(), rustix::io::ioctl_fionread(&self.socket)?),
             };
-            (self.turn_bytes, self.mark) = (0, Some(mark));
+            (self.turn_bytes, self.is_large, self.mark) = (0, None, Some(mark));
             self.place.go_to_back(mark.0);
         }
         Ok(())
@@ -253,7 +297,7 @@ impl AsyncRead for Paced {
         let read = Pin::new(&mut self.socket).poll_read(context, buffer);
         let bytes = room - buffer.remaining();
         if bytes > 0 {
-            self.note_turn(turn);
+            self.note_turn(turn, bytes);
         }
         if bytes < room {
             self.note_empty();

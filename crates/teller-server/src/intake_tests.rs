@@ -86,3 +86,23 @@ async fn a_backlog_stays_in_its_socket_until_its_turn_and_is_then_known_to_be_la
     assert_eq!(paced.read_u8().await.unwrap(), b'c');
     assert!(paced.backlog.is_late() && paced.backlog.waited() >= 2 * PATIENCE);
 }
+
+#[tokio::test]
+async fn a_small_backlog_is_shed_only_if_shedding_the_large_ones_makes_no_room() {
+    let (listener, intake) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), line_of(0).0);
+    let is_shed = async |bytes, waited| {
+        let _caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (socket, _) = listener.accept().await.unwrap();
+        let mut paced = Paced::new(socket, intake.place(), Strangers::default().admit().0.into());
+        paced.note_turn(Turn { waited, patience: Some(SHORT_PATIENCE), ..Turn::default() }, bytes);
+        paced.backlog.is_worth_shedding()
+    };
+    for _ in 0..10 {
+        assert!(is_shed(70_000, 2 * SHORT_PATIENCE).await);
+        assert!(is_shed(50_000, 2 * SHORT_PATIENCE).await);
+        for bytes in [10_000, 100, 100, 100] {
+            assert!(!is_shed(bytes, 2 * PATIENCE).await);
+        }
+    }
+    assert!(is_shed(100, 2 * LONGEST_PATIENCE).await);
+}

@@ -78,7 +78,7 @@ impl<T: AsyncRead + Unpin> Sieve<T> {
     fn sift(&mut self, bytes: &[u8]) {
         let Some(frames) = &mut self.frames else { return self.passed.extend_from_slice(bytes) };
         // A connection's first call passes, so that a probe or a scrape gets its answer.
-        if frames.last_stream > 0 && self.backlog.is_late() {
+        if frames.last_stream > 0 && self.backlog.is_worth_shedding() {
             self.is_shed.store(true, Relaxed);
         }
         frames.sift(bytes, self.is_shed.load(Relaxed), &mut self.passed);
