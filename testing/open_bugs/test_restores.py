@@ -52,8 +52,9 @@ def restore_without_shard_1(site, old):
     partial = site.root / "backups/last.partial"
 
     def is_made():
-        old.attempt("backup", "backups/last", seconds=8)
-        return partial.exists()
+        """On a starved machine, the shard that runs may not answer in time."""
+        said = old.attempt("backup", "backups/last", seconds=8).stderr
+        return "a PARTIAL backup" in said and "Shard 0 cannot" not in said and "keys of" not in said
 
     eventually("a partial backup is made", is_made)
     old.kill_all()
