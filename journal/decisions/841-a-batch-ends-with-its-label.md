@@ -27,6 +27,8 @@ A name of over 12 bytes is a hash in the label. The command reads such a name fr
 
 A batch has two lines fewer, and one more key. A single line of a file with no name has a second order, which never runs. A named file asks the block of each single payment outside any run that it would take for a line's, which needs the store if that block is evicted.
 
+At first the command went through all lines for those after every batch. That took its CPU time for 100,000 lines (`scripts/payout_file.py`, a development build) to 2.9 to 3.3 s. It now takes 2.1 to 2.3 s, against 1.6 to 1.7 s for a release build of 6b93d850. The two builds differ as much on a file that is already paid. The machine was too crowded to compare the times: 10.6 and 10.9 s, against 5.6 and 9.1 s.
+
 ## What cannot be fixed
 
 Two files with no name and the same lines are one command on one input, which must be safe to repeat. A text that 4a168be5 has paid is paid once, ever, as it promised.

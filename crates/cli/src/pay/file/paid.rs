@@ -32,6 +32,8 @@ pub(super) struct Paid<'a> {
     other_runs: HashMap<Nonce, Run>,
     /// Whether a file with no name has made each of those transfers, as far as that is known.
     by_unnamed_file: HashMap<Nonce, bool>,
+    /// Whether those transfers have changed since [`trace_singles`](Self::trace_singles) went through the lines.
+    is_untraced: bool,
     strays: Strays,
     /// From the first to the last payment outside any run that has paid a line.
     outside_runs: Range<Nonce>,
@@ -58,6 +60,7 @@ impl<'a> Paid<'a> {
             exact: lines.iter().flat_map(references).collect(),
             other_runs: HashMap::new(),
             by_unnamed_file: HashMap::new(),
+            is_untraced: false,
             outside_runs: Range::default(),
             strays: Strays::new(checked_below),
             attested: HashSet::new(),
@@ -137,7 +140,7 @@ impl<'a> Paid<'a> {
     fn add_as(&mut self, reference: Reference, payment: Payment) -> bool {
         let Some((_, paid)) = self.exact.get_mut(&reference.0) else { return false };
         paid.push(payment);
-        self.run.is_stale = true;
+        (self.run.is_stale, self.is_untraced) = (true, true);
         true
     }
 
@@ -149,7 +152,7 @@ impl<'a> Paid<'a> {
         for reference in of_hold.into_iter().chain([transfer.reference]) {
             if let Some((_, paid)) = self.exact.get_mut(&reference.0) {
                 paid.retain(|(it, _)| *it != transfer);
-                self.run.is_stale = true;
+                (self.run.is_stale, self.is_untraced) = (true, true);
             }
         }
     }
@@ -173,7 +176,7 @@ impl<'a> Paid<'a> {
 
     /// For a file with a name, asks whether one without has sent the single payments that its lines match.
     pub(super) async fn trace_singles(&mut self, client: &Client, lines: &[&Payout]) -> Result<()> {
-        if self.args.run.is_none() || self.exact.is_empty() {
+        if self.args.run.is_none() || !self.is_untraced {
             return Ok(());
         }
         let outside = lines.iter().filter(|it| self.run.find(it).is_none());
@@ -191,6 +194,7 @@ impl<'a> Paid<'a> {
         let found: Vec<_> =
             stream::iter(unknown).map(ask).buffer_unordered(BLOCKS_AT_ONCE).try_collect().await?;
         self.by_unnamed_file.extend(found);
+        self.is_untraced = false;
         Ok(())
     }
 
