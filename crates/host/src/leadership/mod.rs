@@ -40,6 +40,8 @@ use crate::{Settings, Vitals, committee_clock::CommitteeClock, effect::Outlet, p
 const IDLE_ROUND: Duration = Duration::from_secs(1);
 const BUSY_ROUND: Duration = Duration::from_millis(100);
 const URGENT_ROUND: Duration = Duration::from_millis(25);
+/// A shard's followers with no news probe each other only this often, which is in every third busy round.
+const AMONG_FOLLOWERS: Duration = Duration::from_millis(250);
 /// A member is idle once it has neither stored nor executed anything for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 /// A log has hung once one write has taken this long.
@@ -99,6 +101,8 @@ pub(crate) struct Leadership {
     /// What the operator has asked for besides, and when.
     request: Option<(Wish, Moment)>,
     next_round: Moment,
+    /// When other followers are next probed.
+    next_full_round: Moment,
     /// Until when the leader wants probes more often.
     urgent_until: Moment,
     /// How far it had stored and executed at the last look, and when that last changed.
@@ -145,6 +149,7 @@ impl Leadership {
             is_stopping: false,
             request: None,
             next_round: Moment::default(),
+            next_full_round: Moment::default(),
             urgent_until: Moment::default(),
             activity: Default::default(),
             handover: None,
@@ -313,7 +318,7 @@ impl Leadership {
             self.consult_policy(now, committee);
         }
         if is_round {
-            self.send_probes(outlet);
+            self.send_probes(outlet, committee.leader());
         }
         if let Some(handover) = &mut self.handover {
             handover.advance(outlet, committee, &self.holds, progress.is_drained);
@@ -357,7 +362,7 @@ impl Leadership {
                 self.probation.begin(now, committee.headroom());
                 self.meter.forget_stalls();
             }
-            self.next_round = now;
+            (self.next_round, self.next_full_round) = (now, now);
         }
         self.request = match self.request {
             Some((Wish::Claiming | Wish::Named, at)) if leads => Some((Wish::Named, at)),
@@ -398,7 +403,7 @@ impl Leadership {
         };
         let links = Seat::ALL.map(link);
         if (condition, links) != (self.report.condition, self.report.links) {
-            self.next_round = now;
+            (self.next_round, self.next_full_round) = (now, now);
         }
         if (committee.last(), executed) != self.activity.0 {
             self.activity = ((committee.last(), executed), now);
@@ -478,7 +483,7 @@ impl Leadership {
         readings.into_iter().for_each(|it| self.committee_clock.hear(now, seat, sent_at, it));
     }
 
-    fn send_probes(&mut self, outlet: &mut Outlet) {
+    fn send_probes(&mut self, outlet: &mut Outlet, leader: Option<Seat>) {
         let now = outlet.now.moment;
         let reason = self.handover.as_ref().and_then(Handover::reason);
         // Losses are rare, so it takes many probes to judge the leader, or a follower that outranks it.
@@ -498,7 +503,13 @@ impl Leadership {
         let is_wide = self.handover.as_ref().is_some_and(|it| it.needs_wide_survey(now));
         self.surveys.set_wide(outlet, is_wide);
         let doubts = self.surveys.doubts();
-        for seat in self.seat.others() {
+        let is_routine = round == BUSY_ROUND && doubts.is_empty() && !self.meter.doubts_a_link();
+        let is_brief = self.is_shard && is_routine && now < self.next_full_round;
+        let only = leader.filter(|it| is_brief && *it != self.seat);
+        if only.is_none() {
+            self.next_full_round = now + AMONG_FOLLOWERS;
+        }
+        for seat in self.seat.others().filter(|seat| only.is_none_or(|it| it == *seat)) {
             self.meter.note_probe(now, seat);
             let relayed = self.colleagues.unheard_by(now, seat);
             let news = News { report: self.report, relayed, doubts: doubts.clone(), is_urgent };

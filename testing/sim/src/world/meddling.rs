@@ -17,6 +17,9 @@ pub(crate) struct Meddling {
     bans: Vec<Ban>,
     /// What a scenario has every committee lose.
     pub(crate) lost: Option<MessageKind>,
+    /// How many probes each node has sent.
+    #[cfg(test)]
+    pub(crate) probes: std::collections::BTreeMap<NodeId, u64>,
     /// How many messages in a hundred are repeated, and until when.
     echo: (u64, Time),
     dice: Dice,
@@ -33,7 +36,15 @@ struct Ban {
 
 impl Meddling {
     pub(super) fn new(dice: Dice) -> Self {
-        Self { kinds: BTreeSet::new(), bans: Vec::new(), lost: None, echo: (0, Time::ZERO), dice }
+        Self {
+            kinds: BTreeSet::new(),
+            bans: Vec::new(),
+            lost: None,
+            #[cfg(test)]
+            probes: Default::default(),
+            echo: (0, Time::ZERO),
+            dice,
+        }
     }
 
     pub(crate) fn ban(&mut self, sender: Option<NodeId>, until: Time) {
@@ -79,6 +90,10 @@ impl Meddling {
             _ => (bytes[1], bytes[2]),
         };
         self.kinds.insert(kind);
+        #[cfg(test)]
+        if let Message::Probe(kedge_wire::Probe::Request { .. }) = message {
+            *self.probes.entry(from).or_default() += 1;
+        }
         let applies = |ban: &&Ban| {
             ban.kind == kind && now < ban.until && ban.sender.is_none_or(|it| it == from)
         };

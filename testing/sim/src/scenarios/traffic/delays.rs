@@ -11,6 +11,19 @@ use crate::{
     scenarios::Stop,
 };
 
+/// A leader probes four members ten times a second, and a follower three of them a third as often.
+#[test]
+fn calm_followers_send_half_as_many_probes_as_their_leader() -> Check {
+    let mut traffic = Traffic::new(4, |_| ())?;
+    let (leader, followers) = traffic.run.leader_and_followers(committee(0))?;
+    traffic.run.world.meddling.probes.clear();
+    traffic.go_on(millis(6000))?;
+    let probes = &traffic.run.world.meddling.probes;
+    assert!(probes[&leader] >= 230, "{probes:?}");
+    assert!(followers.iter().all(|it| (110..=130).contains(&probes[it])), "{probes:?}");
+    Ok(())
+}
+
 /// U46. Three sound members can make all the proofs.
 #[test]
 fn two_starved_members_keep_credits_within_a_second_and_a_half() {
