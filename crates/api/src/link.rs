@@ -64,12 +64,14 @@ pub struct Spans {
     first_us: u32,
     #[prost(uint32, tag = 2)]
     second_us: u32,
+    #[prost(uint32, optional, tag = 3)]
+    third_us: Option<u32>,
 }
 
 impl Spans {
-    fn of(spans: [Duration; 2]) -> Self {
-        let [first_us, second_us] = spans.map(|it| it.as_micros().try_into().unwrap_or(u32::MAX));
-        Self { first_us, second_us }
+    fn of([first, second]: [Duration; 2], third: Option<Duration>) -> Self {
+        let micros = |it: Duration| it.as_micros().try_into().unwrap_or(u32::MAX);
+        Self { first_us: micros(first), second_us: micros(second), third_us: third.map(micros) }
     }
 
     fn both(self) -> [Duration; 2] {
@@ -79,7 +81,7 @@ impl Spans {
 
 impl From<Cadence> for Spans {
     fn from(cadence: Cadence) -> Self {
-        Self::of([cadence.frame_gap, cadence.batch_gap])
+        Self::of([cadence.frame_gap, cadence.batch_gap], None)
     }
 }
 
@@ -92,14 +94,15 @@ impl From<Spans> for Cadence {
 
 impl From<Timing> for Spans {
     fn from(timing: Timing) -> Self {
-        Self::of([timing.served, timing.held])
+        Self::of([timing.served, timing.held], timing.until_round)
     }
 }
 
 impl From<Spans> for Timing {
     fn from(spans: Spans) -> Self {
         let [served, held] = spans.both();
-        Self { served, held }
+        let until_round = spans.third_us.map(|it| Duration::from_micros(it.into()));
+        Self { served, held, until_round }
     }
 }
 
@@ -217,6 +220,17 @@ mod tests {
         put_bytes(&mut frame, Kind::Part, 258, b"\xff");
         let expected = ["08", "0000000000000000", "06000000", "08a01f10c03e"];
         assert_eq!(hex::encode(frame), expected.concat() + "06020100000000000001000000ff");
+    }
+
+    #[test]
+    fn a_timing_keeps_its_bytes() {
+        let [served, held, until] = [1, 2, 3].map(Duration::from_micros);
+        for (until_round, bytes) in [(None, "08011002"), (Some(until), "080110021803")] {
+            let timing = Timing { served, held, until_round };
+            let encoded = Spans::from(timing).encode_to_vec();
+            assert_eq!(hex::encode(&encoded), bytes);
+            assert_eq!(read::<Spans>(encoded).ok().map(Timing::from), Some(timing));
+        }
     }
 
     #[test]

@@ -28,6 +28,8 @@ const SLACK: Duration = Duration::from_millis(2);
 const LEAD: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(3));
 /// A leader takes its own clients' requests this long before a round is due.
 const OWN_LEAD: Duration = Duration::from_millis(2);
+/// Requests that are timed for some entries come within this of them.
+const IMMINENT: Duration = Duration::from_millis(6);
 /// Among near members, a round is over in this time. A question that comes within it has missed that round.
 pub(crate) const ROUND_TIME: Duration = Duration::from_millis(4);
 /// If two followers have not confirmed a round in this time and a round trip, all are asked.
@@ -82,7 +84,7 @@ impl Pace {
             Some(Turn::Unpaced)
         } else if has_grown && now >= self.next_round {
             Some(Turn::WithEntries)
-        } else if Some(now) >= self.pause_ends() {
+        } else if Some(now) >= self.pause_ends(now) {
             Some(Turn::BetweenEntries)
         } else {
             let (_, answered) = self.latest.filter(|(over_at, _)| now < *over_at)?;
@@ -98,7 +100,7 @@ impl Pace {
     /// When the leader should take its own clients' requests: just before its next round for reads, and a
     /// whole number of ticks before its entries.
     pub(crate) fn next_intake(&self, now: Uptime) -> Option<Uptime> {
-        let last = self.entries_at.filter(|_| self.are_entries_paced)?.saturating_sub(OWN_LEAD);
+        let last = self.paced_entries_at()?.saturating_sub(OWN_LEAD);
         let earlier = |at: &Uptime| at.checked_sub(TICK).filter(|it| *it > now);
         let for_entries = std::iter::successors(Some(last), earlier).last()?;
         let for_reads = self.next_round.saturating_sub(OWN_LEAD);
@@ -110,10 +112,16 @@ impl Pace {
         })
     }
 
-    /// Until when a round waits. A lone read does not, since no round has begun lately.
-    pub(crate) fn pause_ends(&self) -> Option<Uptime> {
+    /// When entries are next expected, if they keep a pace.
+    pub(crate) fn paced_entries_at(&self) -> Option<Uptime> {
+        self.entries_at.filter(|_| self.are_entries_paced)
+    }
+
+    /// Until when a round waits. If none has begun lately, it waits only for entries that are imminent.
+    pub(crate) fn pause_ends(&self, now: Uptime) -> Option<Uptime> {
         let entries_at = self.entries_at?;
-        Some(if entries_at <= self.next_round { entries_at + SLACK } else { self.next_round })
+        let shares = entries_at <= self.next_round.max(now + IMMINENT);
+        Some(if shares { entries_at + SLACK } else { self.next_round })
     }
 
     /// Notes a round that answers these `askers`, and tells which followers are to confirm it at once.

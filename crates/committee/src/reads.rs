@@ -89,7 +89,14 @@ impl Reads {
         self.waiting.len() >= MAX_WAITING_READS
     }
 
+    /// If an intake has brought nothing, a read that comes shortly before the next waits for the rest of that.
     pub(crate) fn push(&mut self, id: ReadId, now: Uptime) {
+        if let (Some(ask_at), Some((_, true))) = (self.ask_at, self.intake)
+            && self.waiting.is_empty()
+            && (ask_at + TICK / 2..ask_at + TICK).contains(&now)
+        {
+            self.keep_pace(ask_at + TICK);
+        }
         self.waiting.push_back(Read { id, after: self.last_question, began: now });
     }
 

@@ -27,6 +27,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// When its log has a round, if it is a busy leader. That may just have passed.
+    fn round_at(&self) -> Option<Instant> {
+        None
+    }
+
     /// How many threads may check signatures at once, when one cannot keep up.
     fn signature_threads(&self) -> usize {
         1

@@ -18,6 +18,7 @@ const NEAR: Duration = Duration::from_millis(2);
 pub(crate) struct Naps {
     origin: Instant,
     intake: AtomicU64,
+    entries_at: AtomicU64,
     /// Patient inputs do not wake the core until a colleague should have ended its round.
     round_over_at: AtomicU64,
     /// Nor do they just before this.
@@ -26,8 +27,8 @@ pub(crate) struct Naps {
 
 impl Naps {
     pub(crate) fn new() -> Self {
-        let (intake, round_over_at, timer) = Default::default();
-        Self { origin: Instant::now(), intake, round_over_at, timer }
+        let (intake, entries_at, round_over_at, timer) = Default::default();
+        Self { origin: Instant::now(), intake, entries_at, round_over_at, timer }
     }
 
     /// Call it before taking a batch. Whatever did not wake the core is then in that batch.
@@ -40,6 +41,7 @@ impl Naps {
     pub(crate) fn end_turn(&self, rhythm: Rhythm, deadline: Moment, epoch: Instant) {
         let micros = |at: Option<Moment>| at.map_or(0, |at| self.micros(epoch + at.0));
         self.intake.store(micros(rhythm.intake), SeqCst);
+        self.entries_at.store(micros(rhythm.entries_at), SeqCst);
         self.round_over_at.store(micros(rhythm.round_over_at), SeqCst);
         let is_paced =
             rhythm.is_timed && rhythm.intake.is_some_and(|at| deadline < at + 2 * READ_TICK);
@@ -55,10 +57,19 @@ impl Naps {
 
     /// The core's next intake. It may not yet have said when that is, once the last has begun.
     pub(crate) fn next_intake(&self, now: Instant) -> Option<Instant> {
-        let told = Some(self.intake.load(SeqCst)).filter(|micros| *micros > 0)?;
-        let told = self.origin + Duration::from_micros(told);
+        let told = self.read(&self.intake)?;
         // A leader could name any time.
         [told, told + READ_TICK].into_iter().find(|at| *at > now).map(|at| at.min(now + READ_TICK))
+    }
+
+    /// When a busy leader's log has a round.
+    pub(crate) fn round_at(&self) -> Option<Instant> {
+        self.read(&self.entries_at)
+    }
+
+    fn read(&self, time: &AtomicU64) -> Option<Instant> {
+        let micros = Some(time.load(SeqCst)).filter(|micros| *micros > 0)?;
+        Some(self.origin + Duration::from_micros(micros))
     }
 
     fn micros(&self, at: Instant) -> u64 {
@@ -83,6 +94,7 @@ mod tests {
 
         let rhythm = Rhythm {
             intake: Some(Moment(ms(9))),
+            entries_at: None,
             is_timed: true,
             round_over_at: Some(Moment(ms(4))),
         };

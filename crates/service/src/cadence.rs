@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-/// What each busy link adds to the gaps, so that more tellers cost a member little more than one.
-const PER_LINK: Cadence =
-    Cadence { frame_gap: Duration::from_micros(500), batch_gap: Duration::from_millis(2) };
+/// The usual time between the rounds of a busy shard's log. Every gap divides it, or is a multiple of it.
+pub const BEAT: Duration = Duration::from_millis(16);
 
 /// The least time between a busy teller's frames to a shard, and between its batches. Whatever comes
 /// up meanwhile goes together. A member pays far more for a frame or a batch than for what is in it.
@@ -21,14 +20,16 @@ impl Cadence {
     pub const QUICKEST: Self =
         Self { frame_gap: Duration::from_millis(4), batch_gap: Duration::from_millis(8) };
     /// No member can slow a teller further.
-    pub const SLOWEST: Self =
-        Self { frame_gap: Duration::from_millis(16), batch_gap: Duration::from_millis(48) };
+    pub const SLOWEST: Self = Self { frame_gap: BEAT, batch_gap: Duration::from_millis(48) };
 
-    /// For each of so many busy links to one member.
+    /// For each of so many busy links to one member. More tellers then cost it little more than one.
     pub fn among(links: usize) -> Self {
-        let times = |gap: Duration| gap.saturating_mul(links.try_into().unwrap_or(u32::MAX));
-        Self { frame_gap: times(PER_LINK.frame_gap), batch_gap: times(PER_LINK.batch_gap) }
-            .bounded()
+        match links {
+            0..=2 => Self::QUICKEST,
+            3..=5 => Self { frame_gap: Duration::from_millis(8), batch_gap: BEAT },
+            6..=11 => Self { frame_gap: BEAT, batch_gap: Duration::from_millis(32) },
+            _ => Self::SLOWEST,
+        }
     }
 
     /// The nearest that is between the quickest and the slowest.
@@ -54,4 +55,6 @@ pub struct Timing {
     pub served: Duration,
     /// From then until the answer was written, with others.
     pub held: Duration,
+    /// From then until a round of the log. A busy leader says so once in each frame to a teller that it slows.
+    pub until_round: Option<Duration>,
 }

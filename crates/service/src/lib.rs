@@ -34,7 +34,7 @@ mod status;
 mod waits;
 
 pub use bulk::{Arrival, Bulk, BulkReply, MAX_BULK, WATCH_TIMEOUT};
-pub use cadence::{Cadence, Timing};
+pub use cadence::{BEAT, Cadence, Timing};
 pub use catalog::{Catalog, CatalogReply, Credit, Hold, HoldPage, HoldState, Holder, Naming, Till};
 pub use counters::{Counter, Counters};
 pub use credits::{CreditReport, CreditedRange, MAX_EXCEPTIONS};

@@ -169,9 +169,8 @@ impl Driver {
             let wall_clock = self.client.presumed_time().unwrap_or_else(crate::expiry::now);
             self.teller.handle_wall_clock(wall_clock);
             messages.drain(..).for_each(|message| self.handle(now, message));
-            self.links.take_riders(now);
+            self.links.take_riders(now, &self.teller);
             self.teller.advance(now - self.start);
-            self.links.own_gap = self.teller.own_gap();
             while let Some(output) = self.teller.poll() {
                 match output {
                     Output::Frame(node, questions) => {

@@ -19,7 +19,7 @@ use tokio::{
 
 /// The most riders that are unanswered. More go by gRPC, so that they never fill a link.
 const MAX_RIDERS: usize = 512;
-/// How long a rider waits for a frame beyond the teller's own gap, before it is given one of its own.
+/// How long a rider waits for a frame beyond a frugal teller's gap, before it is given one of its own.
 const RIDER_PATIENCE: Duration = Duration::from_millis(10);
 /// Frames are taken to be going to a member for this long after the last.
 const RECENT: Duration = Duration::from_millis(250);
@@ -38,8 +38,6 @@ pub(crate) struct Links {
     waiting: BTreeMap<NodeId, (Instant, Vec<(u64, Ask)>)>,
     ways_back: FxHashMap<u64, WayBack>,
     next_rider_id: u64,
-    /// See [`Teller::own_gap`].
-    pub(crate) own_gap: Duration,
 }
 
 /// Where other threads leave their questions.
@@ -70,7 +68,6 @@ impl Links {
             waiting,
             ways_back,
             next_rider_id: FIRST_RIDER_ID,
-            own_gap: Duration::ZERO,
         }
     }
 
@@ -104,14 +101,14 @@ impl Links {
     }
 
     /// Has the new riders wait for their frames.
-    pub(crate) fn take_riders(&mut self, now: Instant) {
+    pub(crate) fn take_riders(&mut self, now: Instant, teller: &Teller) {
         for (node, request, way_back) in std::mem::take(&mut *self.riders.new.lock()) {
             self.next_rider_id += 1;
             self.ways_back.insert(self.next_rider_id, way_back);
             let (_, riders) = self
                 .waiting
                 .entry(node)
-                .or_insert((now + self.own_gap + RIDER_PATIENCE, Vec::new()));
+                .or_insert((now + teller.frugal_gap(node) + RIDER_PATIENCE, Vec::new()));
             riders.push((self.next_rider_id, Ask::Read(request)));
         }
     }

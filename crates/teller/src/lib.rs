@@ -22,6 +22,7 @@
 
 mod answer;
 mod backlog;
+mod beat;
 mod calls;
 mod catalog;
 mod congestion;

@@ -387,6 +387,9 @@ impl Teller {
         if let Some((stage, timing)) = purpose.stage().zip(timing) {
             self.stages.record_reply(stage, took, timing);
         }
+        if let Some(wait) = timing.and_then(|it| it.until_round) {
+            self.handle_round(NodeId::Shard(shard, seat), now + wait);
+        }
         if purpose.is_for_leader() {
             let view = self.shard(shard);
             view.leader.handle_response(now, (seat, at), &response);

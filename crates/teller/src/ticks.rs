@@ -3,16 +3,19 @@
 //! A shard that has been asked nothing for a gap is asked at once. While the teller is busy, the gaps
 //! are the [`Cadence`] that the members ask for, or the teller's own if that is slower.
 //!
-//! Its own gap keeps all its links within a budget of frames. While that binds, it is **frugal**: batches
-//! too wait for ticks. So that a batch does not just miss one, a tick then gives by half a gap: it waits
-//! for a lookup that is out, and comes early for a batch that is ready.
+//! A teller is **frugal** with a shard that has slowed it, whose [beat](crate::beat) it then keeps. Batches
+//! too wait for ticks, and few members are asked.
+//!
+//! Its own gap keeps all its links within a budget of frames, and while that binds, it is frugal with all
+//! shards. So that a batch does not just miss a tick that keeps no beat, the tick gives by half a gap: it
+//! waits for a lookup that is out, and comes early for a batch that is ready.
 
 use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
 
 use kedge_ledger::{Level, NodeId, SEATS, ShardId};
 use kedge_service::{Cadence, MAX_HOLD};
 
-use crate::{Event, Question, QuestionId, Teller, Time};
+use crate::{Event, Question, QuestionId, Teller, Time, beat::Beat};
 
 /// The budget of a teller that is given no other. With their answers, the frames are a fifth of the
 /// packets that a small virtual machine can carry.
@@ -25,8 +28,8 @@ const WINDOW: Duration = Duration::from_millis(100);
 const MAX_OWN_GAP: Duration = Duration::from_millis(100);
 /// The gap narrows by at most this factor in a window, so that a lull does not end in a burst.
 const NARROWING: f64 = 0.9;
-/// A frugal teller looks over all its shards no more often than this.
-const BEAT: Duration = Duration::from_millis(2);
+/// While its budget binds, it looks over all its shards no more often than this.
+const LEAST_ADVANCE_GAP: Duration = Duration::from_millis(2);
 
 pub(crate) type Frame = Vec<(QuestionId, Question)>;
 
@@ -43,6 +46,7 @@ pub(crate) struct Ticks {
     told: [Cadence; SEATS],
     /// The slowest that two members have asked for, so that one liar slows nothing.
     cadence: Cadence,
+    beat: Option<Beat>,
 }
 
 /// The questions that have yet to leave, and what all links may send.
@@ -81,9 +85,24 @@ impl Teller {
         ticks.cadence = told[SEATS - 2];
     }
 
+    /// Notes when a leader says that its log has a round.
+    pub fn handle_round(&mut self, node: NodeId, round_at: Time) {
+        let NodeId::Shard(shard, seat) = node else { return };
+        let beat = &mut self.shard(shard).ticks.beat;
+        *beat = Some(Beat::after_hearing(*beat, seat, round_at));
+    }
+
     /// The gap between ticks that its budget of frames calls for, or zero.
     pub fn own_gap(&self) -> Duration {
         if self.calls.weight() <= FEW_TASKS { Duration::ZERO } else { self.frames.own_gap }
+    }
+
+    /// The gap between its frames to `node` if it is frugal with that shard, or else zero.
+    pub fn frugal_gap(&self, node: NodeId) -> Duration {
+        match node {
+            NodeId::Shard(shard, _) if self.is_frugal_with(shard) => self.cadence(shard).frame_gap,
+            _ => Duration::ZERO,
+        }
     }
 
     /// How long `node` may [hold](kedge_service::Holding) an answer. It spans a tick and a round of reads.
@@ -97,30 +116,48 @@ impl Teller {
         if gap > Cadence::QUICKEST.frame_gap { MAX_HOLD.min(2 * gap) } else { Duration::ZERO }
     }
 
-    /// Whether its budget of frames binds.
+    /// Whether it is frugal with any shard.
     pub fn is_frugal(&self) -> bool {
+        self.is_short_of_frames() || self.shards.iter().any(|(it, _)| self.beat(it).is_some())
+    }
+
+    pub(crate) fn is_frugal_with(&self, shard: ShardId) -> bool {
+        self.is_short_of_frames() || self.beat(shard).is_some()
+    }
+
+    /// Whether its budget of frames binds.
+    fn is_short_of_frames(&self) -> bool {
         !self.own_gap().is_zero()
+    }
+
+    /// The shard's beat, if its members' cadence sets the teller's ticks, and is slower than the quickest.
+    fn beat(&self, shard: ShardId) -> Option<Beat> {
+        let Ticks { cadence, beat, .. } = self.shards.get(shard)?.ticks;
+        let is_slowed = cadence.frame_gap > Cadence::QUICKEST.frame_gap;
+        beat.filter(|_| is_slowed && self.cadence(shard).frame_gap == cadence.frame_gap)
     }
 
     /// Whether this advance is to do anything. If not, the loop is woken for the next that is.
     pub(crate) fn begin_advance(&mut self) -> bool {
-        if self.is_frugal() && self.now < self.frames.next_advance {
+        if self.is_short_of_frames() && self.now < self.frames.next_advance {
             self.wake_by(self.frames.next_advance);
             return false;
         }
         self.review_budget();
-        self.frames.next_advance = self.now + BEAT;
+        self.frames.next_advance = self.now + LEAST_ADVANCE_GAP;
         true
     }
 
     /// Whether `shard` may be asked questions in this advance. If not, the loop is woken when it may.
     pub(crate) fn is_tick(&mut self, shard: ShardId) -> bool {
         let (now, gap) = (self.now, self.cadence(shard).frame_gap);
-        let give = if self.is_frugal() { gap / 2 } else { Duration::ZERO };
+        let give = if self.is_short_of_frames() { gap / 2 } else { Duration::ZERO };
+        let beat = self.beat(shard);
         let ticks = &mut self.shard(shard).ticks;
         let due = match ticks.last {
             Some(last) if last == now => return true,
             None => now,
+            Some(last) if let Some(beat) = beat => beat.next_tick(last, gap),
             Some(last) if give.is_zero() => last + gap,
             Some(_) if ticks.has_batch => ticks.on_grid + gap - give,
             Some(_) if ticks.awaits_lookups => ticks.on_grid + gap + give,
@@ -165,12 +202,12 @@ impl Teller {
     /// Ends an advance. A question's time runs from when it leaves.
     pub(crate) fn release_frames(&mut self) {
         let mut waiting = std::mem::take(&mut self.frames.waiting);
-        let is_frugal = self.is_frugal();
         let is_due = |node: &NodeId, (waits, _): &mut (bool, Frame)| match *node {
-            NodeId::Shard(shard, _) if is_frugal && *waits => self.is_tick(shard),
+            NodeId::Shard(shard, _) if *waits && self.is_frugal_with(shard) => self.is_tick(shard),
             _ => true,
         };
         for (node, (_, frame)) in Vec::from_iter(waiting.extract_if(.., is_due)) {
+            let is_frugal = !self.frugal_gap(node).is_zero();
             for (id, _) in frame.iter().filter(|_| is_frugal) {
                 self.asked.entry(*id).and_modify(|asked| asked.at = self.now);
             }

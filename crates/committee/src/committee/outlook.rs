@@ -26,6 +26,8 @@ pub struct Rhythm {
     /// Reads and proposals that come before this time wait for it. It may have passed, and comes again
     /// about a [tick](crate::READ_TICK) later.
     pub intake: Option<Moment>,
+    /// When a leader expects to send entries. It may have passed.
+    pub entries_at: Option<Moment>,
     /// Whether its own timer then begins the round. A follower's requests must wake it.
     pub is_timed: bool,
     /// A round for reads is under way, and a colleague's message should end it by this time.
@@ -54,8 +56,10 @@ impl Committee {
             None => (self.reads.next_intake(), self.reads.answered_by()),
         };
         let round_over_at = round_over_at.filter(|at| *at > now);
+        let entries_at = self.leadership.as_ref().and_then(|it| it.pace.paced_entries_at());
         Rhythm {
             intake: intake.map(|at| self.clock.past_or_future_moment_of(at)),
+            entries_at: entries_at.map(|at| self.clock.past_or_future_moment_of(at)),
             is_timed: self.leadership.is_some(),
             round_over_at: round_over_at.map(|at| self.clock.moment_of(at)),
         }

@@ -24,7 +24,7 @@ use kedge_api::{
 };
 use kedge_client::Pipe;
 use kedge_ledger::Level;
-use kedge_service::{Cadence, Holding, Timing};
+use kedge_service::{BEAT, Cadence, Holding, Timing};
 use prost::Message;
 use tokio::{
     io::{AsyncWriteExt, copy, sink},
@@ -296,11 +296,21 @@ impl<'a> Link<'a> {
     fn release(&mut self) {
         let now = Instant::now();
         self.is_timed = self.is_timed || self.gateway.network.roster().level() >= Level::EXPLICIT;
-        self.holding.release(now - self.began).into_iter().for_each(|it| self.answer(now, it));
+        let mut until_round = self.until_round(now);
+        for answered in self.holding.release(now - self.began) {
+            self.answer(now, until_round.take(), answered);
+        }
         if self.cadence.1 != Some(self.cadence.0) {
             self.tell_cadence();
         }
         self.quiet_reviews = 0;
+    }
+
+    /// Only a teller that is slowed has a use for this. The round that the backend names may just have begun.
+    fn until_round(&self, now: Instant) -> Option<Duration> {
+        let is_slowed = self.cadence.0 != Cadence::QUICKEST;
+        let round_at = self.gateway.backend.round_at().filter(|_| is_slowed)?;
+        (round_at + BEAT).checked_duration_since(now.into_std())
     }
 
     fn tell_cadence(&mut self) {
@@ -311,6 +321,7 @@ impl<'a> Link<'a> {
     fn answer(
         &mut self,
         now: Instant,
+        until_round: Option<Duration>,
         Answered { id, answer, room, read_at, ready_at, .. }: Answered,
     ) {
         let reply = match answer {
@@ -324,7 +335,8 @@ impl<'a> Link<'a> {
         if length_bytes <= PART_BYTES {
             self.unwritten.push(room);
             if self.is_timed {
-                let timing = Timing { served: ready_at - read_at, held: now - ready_at };
+                let (served, held) = (ready_at - read_at, now - ready_at);
+                let timing = Timing { served, held, until_round };
                 link::put(self.pipe.frame(), Kind::Timing, id, &Spans::from(timing));
             }
             return link::put(self.pipe.frame(), Kind::Reply, id, &reply);

@@ -59,6 +59,10 @@ impl Backend for Fake {
         calls.into_iter().for_each(|call| world.take(self.0, call));
     }
 
+    fn round_at(&self) -> Option<std::time::Instant> {
+        Some(std::time::Instant::now() + std::time::Duration::from_secs(60))
+    }
+
     fn finality(&self) -> watch::Receiver<Finality> {
         self.1.lock().shards[home(self.0)].finality.subscribe()
     }

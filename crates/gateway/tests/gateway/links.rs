@@ -145,17 +145,18 @@ async fn questions_past_a_limit_are_refused_and_the_link_goes_on() {
 }
 
 #[tokio::test]
-async fn many_busy_links_are_told_to_slow_down() {
+async fn many_busy_links_are_told_to_slow_down_and_when_the_log_has_a_round() {
     let rig = Rig::new();
     let mut tellers = Vec::from_iter((0..16).map(|_| Teller::new(&rig.client)));
-    let (start, mut told) = (Instant::now(), None);
+    let (start, mut told, mut until_round) = (Instant::now(), None, None);
     for id in 1.. {
         tellers.iter().for_each(|teller| teller.read_balances(id..=id));
         sleep(Duration::from_millis(10)).await;
         while let Ok(heard) = tellers[0].heard.try_recv() {
             told = heard.cadence.or(told);
+            until_round = heard.timings.iter().find_map(|(_, it)| it.until_round).or(until_round);
         }
-        if told == Some(Cadence::among(16)) {
+        if told == Some(Cadence::among(16)) && until_round >= Some(Duration::from_secs(60)) {
             break;
         }
         assert!(start.elapsed() < LONG, "{told:?}");

@@ -4,8 +4,8 @@
 //! credits and settlements all go together, and the next round waits for the last to be committed.
 //! A committee that is short of processor time thus makes fewer and larger rounds by itself.
 //!
-//! Under load, rounds are further apart, and reads share them. That delays no seal, and no credits
-//! unless they come all the time. A lone payment waits for nothing.
+//! Under load, rounds keep a steady **beat**, so that tellers can time their frames for them, and reads
+//! share them. That delays no seal, and no credits unless they come often. A lone payment waits for nothing.
 
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ use crate::BlockSettings;
 const PATIENCE: u32 = 4;
 /// A round with this many operations shows that the shard is busy.
 const BUSY_OPERATIONS: u64 = 4;
+/// Credits hurry no round if others came within this many beats.
+const CREDITS_SPELL: u32 = 4;
 
 /// What waits for a round.
 #[derive(Clone, Copy, Default)]
@@ -33,10 +35,12 @@ pub(super) struct Rounds {
     busy_gap: Duration,
     /// Where the log ends.
     last: LogIndex,
-    /// When the last began, and whether it had credits.
+    /// When the last began.
     began: Moment,
-    had_credits: bool,
-    is_busy: bool,
+    /// Until when the shard counts as busy. One thin round does not end that.
+    busy_until: Moment,
+    /// Until when credits wait for the beat.
+    spell_ends: Moment,
     /// The earliest time for the next, once the last is committed.
     soonest: Moment,
     /// The earliest time for the next, unless more is committed before.
@@ -47,13 +51,13 @@ impl Rounds {
     pub(super) fn new(settings: &BlockSettings) -> Self {
         let gap = Duration::from_micros(settings.group_commit_us.into());
         let busy_gap = Duration::from_micros(settings.busy_group_commit_us.into()).max(gap);
-        let (last, began, had_credits, is_busy, soonest, next) = Default::default();
-        Self { gap, busy_gap, last, began, had_credits, is_busy, soonest, next }
+        let (last, began, busy_until, spell_ends, soonest, next) = Default::default();
+        Self { gap, busy_gap, last, began, busy_until, spell_ends, soonest, next }
     }
 
     /// Notes what is waiting. The first credits of a spell get a round as soon as an idle shard's would.
     pub(super) fn look(&mut self, operations: u64, has_credits: bool) -> Waiting {
-        if has_credits && !self.had_credits {
+        if has_credits && self.began >= self.spell_ends {
             self.soonest = self.began + self.gap;
             self.next = self.next.min(self.began + self.gap * PATIENCE);
         }
@@ -81,13 +85,24 @@ impl Rounds {
         if last <= std::mem::replace(&mut self.last, last) || now < self.next {
             return false;
         }
-        // A round that was hurried has had less time to fill.
-        let was_hurried = waiting.has_credits && now < self.began + self.busy_gap && self.is_busy;
-        self.is_busy = waiting.operations >= BUSY_OPERATIONS || (was_hurried && !self.had_credits);
-        (self.began, self.had_credits) = (now, waiting.has_credits);
-        self.soonest = now + if self.is_busy { self.busy_gap } else { self.gap };
+        if waiting.operations >= BUSY_OPERATIONS {
+            self.busy_until = now + self.busy_gap * 3 / 2;
+        }
+        if waiting.has_credits {
+            self.spell_ends = now + self.busy_gap * CREDITS_SPELL;
+        }
+        let is_busy = now < self.busy_until;
+        self.began = now;
+        self.soonest = if is_busy { self.beat_after(now) } else { now + self.gap };
         self.next = self.soonest.max(now + self.gap * PATIENCE);
-        self.is_busy
+        is_busy
+    }
+
+    /// The first beat that is over a quarter of a beat away. A round that is late or early does not move it.
+    fn beat_after(&self, now: Moment) -> Moment {
+        let latest = (now + self.busy_gap * 5 / 4).0;
+        let excess_ns = latest.as_nanos().checked_rem(self.busy_gap.as_nanos()).unwrap_or(0);
+        Moment(latest.saturating_sub(Duration::from_nanos(excess_ns as u64))).max(now + self.gap)
     }
 }
 
@@ -113,17 +128,35 @@ mod tests {
         assert_eq!([1, 5, 80].map(|commit_ms| wait_ms(40, commit_ms)), [16, 16, 16].map(Some));
     }
 
-    #[test]
-    fn credits_hurry_a_busy_shard_unless_they_come_all_the_time() {
+    /// When rounds begin, if the leader looks at these `times`, and finds so many operations and any credits.
+    fn begun_ms(times: impl Iterator<Item = u32>, found: fn(u32) -> (u64, bool)) -> Vec<u32> {
         let mut rounds = Rounds::new(&BlockSettings::default());
         let is_round = |&ms: &u32| {
-            let (now, last, has_credits) = (Moment(millis(ms)), LogIndex(ms.into()), ms >= 20);
-            let waiting = rounds.look(40, has_credits);
+            let (now, last) = (Moment(millis(ms)), LogIndex(ms.into()));
+            let (operations, has_credits) = found(ms);
+            let waiting = rounds.look(operations, has_credits);
             let is_due = rounds.is_due(now, last);
             rounds.begin(now, waiting, last.next());
             is_due
         };
-        assert_eq!(Vec::from_iter((0..60).filter(is_round)), [0, 16, 20, 36, 52]);
+        times.filter(is_round).collect()
+    }
+
+    #[test]
+    fn credits_hurry_a_busy_shard_unless_they_come_often() {
+        assert_eq!(begun_ms(0..60, |ms| (40, ms >= 20)), [0, 16, 20, 32, 48]);
+        let bursts = begun_ms(0..120, |ms| (40, [20, 55, 100].contains(&ms)));
+        assert_eq!(bursts, [0, 16, 20, 32, 48, 64, 80, 96, 100, 112]);
+    }
+
+    #[test]
+    fn neither_a_late_round_nor_one_thin_one_moves_the_beat() {
+        assert_eq!(
+            begun_ms((0..70).filter(|ms| ms % 5 == 0), |_| (40, false)),
+            [0, 20, 35, 50, 65]
+        );
+        let thin = |ms| (if ms == 16 || ms >= 48 { 1 } else { 40 }, false);
+        assert_eq!(begun_ms(0..70, thin), [0, 16, 32, 48, 64, 66, 68]);
     }
 
     #[test]

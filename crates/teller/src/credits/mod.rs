@@ -109,7 +109,7 @@ impl Teller {
     /// have begun at other shards then find their answers waiting.
     pub(crate) fn refresh_credits(&mut self, shard: ShardId) {
         let (now, newest) = (self.now, self.calls.newest());
-        let is_frugal = self.is_frugal();
+        let is_frugal = self.is_frugal_with(shard);
         let credits = &self.shard(shard).credits;
         let is_busy = now < credits.busy_until || (is_frugal && !credits.awaited.is_empty());
         let gap = if is_busy { Duration::ZERO } else { CALM_GAP };
@@ -157,7 +157,7 @@ impl Teller {
     }
 
     fn read_credits(&mut self, shard: ShardId) {
-        let (now, call, is_frugal) = (self.now, self.calls.newest(), self.is_frugal());
+        let (now, call, is_frugal) = (self.now, self.calls.newest(), self.is_frugal_with(shard));
         let view = self.shard(shard);
         if view.credits.open_reads.len() >= MAX_OPEN_READS {
             return;

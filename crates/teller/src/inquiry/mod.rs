@@ -143,7 +143,8 @@ impl Teller {
 
     /// Asks the best of the members that have been asked least.
     fn ask_next(&mut self, id: InquiryId) {
-        let (inquiry, is_frugal) = (&self.inquiries.open[&id], self.is_frugal());
+        let inquiry = &self.inquiries.open[&id];
+        let is_frugal = self.is_frugal_with(inquiry.shard);
         let view = self.shards.of(inquiry.shard);
         let free = Seat::ALL.into_iter().filter(|seat| !inquiry.is_engaged[seat.index()]);
         let leader = view.leader.seat;

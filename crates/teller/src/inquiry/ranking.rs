@@ -14,7 +14,7 @@ use kedge_ledger::{SEATS, Seat, ShardId};
 use kedge_service::MAX_HOLD;
 
 use super::Topic;
-use crate::{Teller, Time, teller::ShardView};
+use crate::{Teller, Time};
 
 /// How often one more member is asked than is needed, so that one that has recovered is noticed.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,6 +27,8 @@ const DEMOTION: Duration = Duration::from_secs(1);
 /// A member that takes no more than this beyond the quickest is about as quick: over lookups, and over
 /// other questions, whose times also depend on where they fall between two rounds of the log.
 const SLACKS: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(20));
+/// A frugal teller's lookups are answered with its reads, so its readers seem further away by a round.
+const READER_SLACK: Duration = Duration::from_millis(14);
 /// A frugal teller waits this much longer for a lookup, rather than send one more frame.
 const FRUGAL_SLACK: Duration = Duration::from_millis(80);
 
@@ -62,10 +64,9 @@ pub(super) struct Times {
 impl Teller {
     /// For each shard, the member that a read goes to first.
     pub fn first_readers(&self) -> impl Iterator<Item = (ShardId, Seat)> {
-        let is_frugal = self.is_frugal();
-        let first =
-            move |view: &ShardView| view.ranking.best_readers(view.leader.seat, is_frugal)[0];
-        self.shards.iter().map(move |(shard, view)| (shard, first(view)))
+        self.shards.iter().map(|(shard, view)| {
+            (shard, view.ranking.best_readers(view.leader.seat, self.is_frugal_with(shard))[0])
+        })
     }
 }
 
@@ -96,7 +97,8 @@ impl Ranking {
             Order::LeaderLast => (SLACKS.0, [4, 0, 1, 2, 3][after_leader]),
             Order::InUse(readers) if readers.contains(&seat) => (FRUGAL_SLACK, 0),
             Order::InUse(_) if seat == leader => (FRUGAL_SLACK, 1),
-            Order::LeaderFirst | Order::InUse(_) => (SLACKS.0, 1 + after_leader),
+            Order::LeaderFirst => (READER_SLACK, 1 + after_leader),
+            Order::InUse(_) => (SLACKS.0, 1 + after_leader),
         };
         let distance = self.lookups.excess(seat, slack);
         let excess = match topic {

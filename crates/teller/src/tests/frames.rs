@@ -56,6 +56,24 @@ fn a_teller_slows_down_for_two_members_and_not_for_one() {
 }
 
 #[test]
+fn a_slowed_teller_sends_three_members_all_that_it_has_just_before_each_round() {
+    let (mut rig, mut sent) = (Rig::new(), Vec::new());
+    for &seat in &Seat::ALL[..2] {
+        rig.teller.handle_cadence(NodeId::Shard(shard(0), seat), Cadence::among(8));
+    }
+    rig.teller.handle_round(NodeId::Shard(shard(0), Seat::ALL[0]), Time::from_micros(11_500));
+    rig.delay_ms = |_, _| 5;
+    load(&mut rig, 1, (100, 1));
+    let batches_before = rig.sent.len();
+    for _ in 0..320 {
+        let (now_ms, before) = (rig.now.as_millis(), frames(&rig));
+        load(&mut rig, 1, (1, 1));
+        sent.extend((before..frames(&rig)).map(|_| now_ms % 16));
+    }
+    assert_eq!((sent, rig.sent.len() - batches_before), (vec![7; 20 * 2 + 10], 10));
+}
+
+#[test]
 fn a_busy_account_keeps_no_other_waiting_for_a_third_member() {
     let mut rig = Rig::new();
     let [calm, busy] = [2, 4].map(|it| rig.call([Task::read_account(account(it))], WaitFor::Final));

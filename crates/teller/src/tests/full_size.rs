@@ -160,7 +160,9 @@ impl World {
             Due::Answers(node, answers, left_at) => {
                 self.note_packet(node, 1);
                 for Answered { id, served: (from, to), reply } in answers {
-                    self.teller.handle_timing(id, Timing { served: to - from, held: left_at - to });
+                    let timing =
+                        Timing { served: to - from, held: left_at - to, until_round: None };
+                    self.teller.handle_timing(id, timing);
                     self.teller.handle_response(now, id, Some(reply.unwrap().map_err(Into::into)));
                 }
             }

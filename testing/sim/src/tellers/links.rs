@@ -1,6 +1,9 @@
 //! The tellers' links to members. A frame can be late or lost, and a link can break in the middle of one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kedge_ledger::NodeId;
 use kedge_service::Cadence;
@@ -34,6 +37,12 @@ impl Links {
     pub(super) fn cut(&mut self, link: (Process, NodeId)) -> BTreeSet<QuestionId> {
         self.0.remove(&link).unwrap_or_default()
     }
+}
+
+/// When a member says that its log has a round. Some never do, and the others do not agree.
+pub(super) fn round_at(node: NodeId) -> Option<Duration> {
+    let seat = node.seat()?.get();
+    (seat % 2 == 1).then(|| Duration::from_millis(3 * seat))
 }
 
 /// What a member asks of a new link. It may have any number of other tellers.

@@ -315,6 +315,9 @@ impl Tellers {
         if self.links.note_sent(link, frame.iter().map(|&(id, _)| id)) {
             let teller = self.running.get_mut(&process).expect("it is running");
             teller.handle_cadence(node, links::cadence(&mut self.dice));
+            if let Some(round_at) = links::round_at(node) {
+                teller.handle_round(node, round_at);
+            }
         }
         let request = |question| match question {
             Question::Read(request) => request,

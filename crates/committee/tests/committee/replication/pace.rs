@@ -98,6 +98,22 @@ fn a_round_between_entries_wakes_only_the_follower_that_asked_and_one_more() {
 }
 
 #[test]
+fn reads_that_come_just_before_entries_share_their_round_though_none_has_begun_lately() {
+    let mut cluster = busy_with(16);
+    (0..11).for_each(|_| tick(&mut cluster));
+    let (mut reads, mut letters) = (Vec::new(), Vec::new());
+    for elapsed_ms in 11..16 {
+        reads.extend([0, 4].into_iter().filter(|_| elapsed_ms < 15).map(|at| cluster.read(at)));
+        letters.extend(deliver(&mut cluster));
+        tick(&mut cluster);
+    }
+    assert_eq!([Read, Confirm].map(|kind| letters.iter().filter(|it| it.is(kind)).count()), [1, 0]);
+    propose_with(&mut cluster, 16);
+    cluster.deliver(any);
+    assert!(reads.into_iter().all(|read| is_served(&cluster, read)));
+}
+
+#[test]
 fn a_silent_follower_costs_a_round_between_entries_3_ms_and_is_then_passed_over() {
     let (mut cluster, reads) = between_entries();
     for _ in 0..3 {
