@@ -2,6 +2,8 @@
 //!
 //! A payment that waits for most of its timeout is paid, gets no answer, and comes again. So a line
 //! holds only what the shard has lately taken in [`WINDOWS`] windows, and the rest is refused at once.
+//! A surge is let in before the shard's pace is known, so its [excess](ShardBacklog::has_excess) is
+//! refused as soon as that is.
 
 use std::time::Duration;
 
@@ -13,6 +15,8 @@ use crate::{
 /// How often the limits are set.
 pub(crate) const WINDOW: Duration = Duration::from_secs(1);
 const WINDOWS: usize = 2;
+/// What would wait for more than so many of them is turned out of its line.
+const LONGEST_WINDOWS: usize = 3;
 
 /// Large batches and busy payers have a line of their own, so they leave room for single payments.
 #[derive(Clone, Copy, Debug)]
@@ -32,13 +36,22 @@ struct Line {
     /// The least weight in this window, and how much the shard has taken in it.
     least: usize,
     taken: usize,
+    /// What the shard took in each of the last two windows, or nothing if it had time to spare.
+    paces: [usize; 2],
     /// The last call that was let in. The rest of that call is let in too.
     admitted: Option<CallId>,
 }
 
 impl Default for Line {
     fn default() -> Self {
-        Self { weight: 0, limit: MAX_SHARD_BACKLOG, least: 0, taken: 0, admitted: None }
+        Self {
+            weight: 0,
+            limit: MAX_SHARD_BACKLOG,
+            least: 0,
+            taken: 0,
+            paces: [0; 2],
+            admitted: None,
+        }
     }
 }
 
@@ -64,9 +77,11 @@ impl ShardBacklog {
     /// Ends a [`WINDOW`].
     pub(crate) fn review(&mut self) {
         for line in &mut self.0 {
+            // If the shard had time to spare, what it took says nothing of what it can take.
+            let had_time = line.least < MIN_SHARD_BACKLOG / 2;
+            line.paces = [line.paces[1], if had_time { 0 } else { line.taken }];
             let limit = match line.taken {
-                // The shard had time to spare, so what it took says nothing of what it can take.
-                _ if line.least < MIN_SHARD_BACKLOG / 2 => line.limit * 2,
+                _ if had_time => line.limit * 2,
                 // It may be electing a leader, which payments should wait for.
                 0 => line.limit / 2,
                 taken => taken * WINDOWS,
@@ -74,6 +89,14 @@ impl ShardBacklog {
             line.limit = limit.clamp(MIN_SHARD_BACKLOG, MAX_SHARD_BACKLOG);
             (line.least, line.taken) = (line.weight, 0);
         }
+    }
+
+    /// Whether a line holds more than the shard will take in time. A shard that has lately had time to
+    /// spare, or has taken nothing, may only be electing a leader.
+    pub(crate) fn has_excess(&self, traffic: Traffic) -> bool {
+        let Line { weight, paces: [earlier, later], .. } = self.0[traffic as usize];
+        let most = (earlier.max(later) * LONGEST_WINDOWS).max(2 * MIN_SHARD_BACKLOG);
+        earlier.min(later) > 0 && weight > most
     }
 
     /// Whether a large batch would find little or no room.

@@ -152,6 +152,7 @@ pub(crate) struct Calls {
     shard_backlogs: Vec<ShardBacklog>,
     now: Time,
     next_window: Time,
+    next_refusal: Time,
 }
 
 impl Calls {
@@ -171,6 +172,7 @@ impl Calls {
             shard_backlogs: vec![ShardBacklog::default(); MAX_SHARDS],
             now: Time::ZERO,
             next_window: WINDOW,
+            next_refusal: Time::ZERO,
         }
     }
 
@@ -179,6 +181,33 @@ impl Calls {
         if now >= self.next_window {
             self.next_window = now + WINDOW;
             self.shard_backlogs.iter_mut().for_each(ShardBacklog::review);
+        }
+    }
+
+    /// Refuses the newest payments that have yet to be sent, while their lines are too long.
+    fn refuse_excess(&mut self, now: Time) {
+        let is_long =
+            |it: &ShardBacklog| it.has_excess(Traffic::Single) || it.has_excess(Traffic::Bulk);
+        if now < self.next_refusal || !self.shard_backlogs.iter().any(is_long) {
+            return;
+        }
+        // It goes through every call.
+        self.next_refusal = now + WINDOW / 3;
+        let callers_own = |position| {
+            let open = self.open.0.get(position).filter(|it| it.parent.is_none())?;
+            Some(CallId { number: open.number, position })
+        };
+        let mut calls = Vec::from_iter((0..self.expiries.len() as u32).filter_map(callers_own));
+        calls.sort_unstable();
+        for call in calls.into_iter().rev() {
+            let is_excess = |id: &ItemId| {
+                let item = &self.open.get(call).expect("it is open").items[id.index as usize];
+                let backlog = &self.shard_backlogs[item.shard.index()];
+                item.in_doubt == 0 && item.backlog.is_some_and(|it| backlog.has_excess(it))
+            };
+            for id in Vec::from_iter(self.tasks_of(call).filter(is_excess)) {
+                self.fail(id, Failure::Full(Limit::ShardBacklog));
+            }
         }
     }
 
@@ -331,8 +360,10 @@ impl Calls {
         }
     }
 
-    /// The calls whose time is up, oldest first. All their tasks must be ended.
+    /// The calls whose time is up, oldest first. All their tasks must be ended. Payments that could not
+    /// be sent in time are refused here.
     pub(crate) fn expired(&mut self, now: Time) -> Vec<CallId> {
+        self.refuse_excess(now);
         let mut expired = Vec::new();
         if self.next_expiry <= now {
             self.next_expiry = Time::MAX;

@@ -11,6 +11,7 @@ mod rebuilds;
 mod refunds;
 mod resends;
 mod rows;
+mod surges;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
