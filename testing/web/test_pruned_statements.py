@@ -1,6 +1,7 @@
 """Statements of an account that is older than what its shard keeps."""
 
 import socket
+from datetime import UTC, datetime
 
 import pytest
 from ledger import PATIENCE, eventually
@@ -42,3 +43,21 @@ def test_a_csv_that_breaks_off_is_an_error_over_http_1_0(ledger):
             + f"Authorization: Bearer {ledger.token}\r\n\r\n".encode()
         )
         assert connection.makefile().readline().split()[1] == "409"
+
+
+def test_a_period_is_closed_though_the_accounts_new_shard_has_pruned_past_its_end(ledger):
+    ledger.kedge("pay", 11, 13, 7, "--wait", "final")
+    end = datetime.now(UTC).isoformat()
+    files = list(ledger.folder.glob("data/shard-0-*/archive-*"))
+    # The newest file can begin up to a few blocks before the shard's last.
+    height = max(int(it.name.split("-")[1]) for it in files) + 20
+
+    def is_pruned_everywhere():
+        ledger.kedge("pay", 4, 6, 1, "--wait", "final")
+        files = ledger.folder.glob("data/shard-0-*/archive-*")
+        return min(int(it.name.split("-")[1]) for it in files) > height
+
+    eventually(is_pruned_everywhere)
+    ledger.kedge("move", 11, "--to", 0, "--timeout", PATIENCE)
+    rows = ledger.kedge("statement", 11, "--before", end, "--csv", "--timeout", PATIENCE)
+    assert len(rows.splitlines()) == 2

@@ -10,6 +10,7 @@ use jiff::{
 };
 use kedge_api::{Error, Malformed};
 use kedge_ledger::{AccountId, Height, NodeId, Place, Seat, Timestamp};
+use kedge_service::Refusal;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Cut, boxed};
@@ -82,7 +83,11 @@ impl Client {
         }
         // A shard names the first record since a time only once it can write no earlier one.
         self.account(account).await?;
-        self.first_since(self.shard_of(account), end).await.map(|_| true)
+        match self.first_since(self.shard_of(account), end).await {
+            // Records are looked for only once the shard's time has reached the end.
+            Ok(_) | Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => Ok(true),
+            Err(error) => Err(error),
+        }
     }
 
     /// The time before which `cut` has every record of every shard, or `end` if that is earlier. A cut has

@@ -9,7 +9,8 @@ use kedge_ledger::{
     CallKind, Digest, Epoch, Key, KeyUse, KeyedRequest, OrderId, Place, Record, ScopedKey, Step,
 };
 use kedge_service::{
-    DeepLookup, KeyLookup, KeyStatus, MAX_KEYS, Recorded, Refusal, Reply, Request,
+    DeepLookup, Executed, FirstUses, KeyLookup, KeyStatus, MAX_KEYS, Recorded, Refusal, Reply,
+    Request,
 };
 
 use super::NO_DIGEST;
@@ -60,7 +61,7 @@ pub(super) fn key_of_batch(lane: OrderId) -> ScopedKey {
 
 impl Client {
     /// The tag of each batch that has left one of `starts`, which are cancellations in a statement's order.
-    /// It needs no block.
+    /// It needs no block, if the token may pay and the ledger has a key window.
     #[boxed]
     pub async fn batch_tags(&self, starts: &[Recorded]) -> Result<Vec<BatchTag>, Error> {
         let mut tags = Vec::new();
@@ -70,6 +71,10 @@ impl Client {
                     Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {
                         tags.extend(part.iter().map(|_| BatchTag::Unknown));
                     }
+                    // A lookup takes the scope `pay`, and a ledger with a key window.
+                    Err(Error::Forbidden(_) | Error::Refused(Refusal::Unsupported)) => {
+                        tags.extend(self.tags_in_blocks(part).await?);
+                    }
                     found => tags.extend(found?),
                 }
             }
@@ -77,12 +82,23 @@ impl Client {
         Ok(tags)
     }
 
+    async fn tags_in_blocks(&self, starts: &[Recorded]) -> Result<Vec<BatchTag>, Error> {
+        let mut tags = Vec::new();
+        for part in starts.chunks(FirstUses::MAX_KEYS) {
+            let (scope, (shard, since)) = (key_after(&part[0]).scope, part[0].block());
+            let keys = part.iter().map(|it| key_after(it).key).collect();
+            let found = self.first_uses(shard, FirstUses { scope, keys, since }).await?;
+            let tag = |(start, last): (_, Option<Executed>)| {
+                last.map_or(BatchTag::Absent, |it| tag_at(start, it.request.digest, it.place))
+            };
+            tags.extend(part.iter().zip(found).map(tag));
+        }
+        Ok(tags)
+    }
+
     async fn tags_on_shard(&self, starts: &[Recorded]) -> Result<Vec<BatchTag>, Error> {
         // The bucket may have left that shard, so each key is asked about both ways.
-        let both_ways = |it: &Recorded| {
-            let Record::Cancelled(lane) = it.record else { unreachable!("it is a cancellation") };
-            [None, Some(Epoch(0))].map(|stay| (key_of_batch(lane), stay))
-        };
+        let both_ways = |it: &Recorded| [None, Some(Epoch(0))].map(|stay| (key_after(it), stay));
         let lookup = KeyLookup { keys: starts.iter().flat_map(both_ways).collect(), fresh: true };
         let accept = |reply| match reply {
             Reply::Keys(report) if report.keys.len() == 2 * starts.len() => {
@@ -96,16 +112,25 @@ impl Client {
     }
 }
 
+/// The key of the label of the batch that has left `start`.
+fn key_after(start: &Recorded) -> ScopedKey {
+    let Record::Cancelled(lane) = start.record else { unreachable!("it is a cancellation") };
+    key_of_batch(lane)
+}
+
+/// What a use of that key shows.
+fn tag_at(start: &Recorded, digest: Digest, end: Place) -> BatchTag {
+    match digest {
+        Digest::Full(_, tag) if end.height == start.place.height => BatchTag::Present { tag, end },
+        _ => BatchTag::Unknown,
+    }
+}
+
 /// What a member's `statuses` of a batch's key show, unless that member cannot tell.
 fn tag_of(start: &Recorded, statuses: &[KeyStatus]) -> Option<BatchTag> {
     let row = |it: &KeyStatus| if let KeyStatus::Used(row) = *it { Some(row) } else { None };
     match statuses.iter().find_map(row) {
-        Some(KeyUse { digest: Digest::Full(_, tag), place: end, .. })
-            if end.height == start.place.height =>
-        {
-            Some(BatchTag::Present { tag, end })
-        }
-        Some(_) => Some(BatchTag::Unknown),
+        Some(KeyUse { digest, place, .. }) => Some(tag_at(start, digest, place)),
         None => {
             let is_unused = |it: &KeyStatus| matches!(it, KeyStatus::Unused { .. });
             statuses.iter().any(is_unused).then_some(BatchTag::Absent)

@@ -11,7 +11,7 @@ use crate::pay::read::Run;
 
 /// The most blocks that are being asked about at once.
 pub(super) const BLOCKS_AT_ONCE: usize = 16;
-/// The tag of the batches of every file with no name, and the salt of the lines that it sends singly.
+/// The tag of every file with no name. A file's tag is also the salt of the lines that it sends singly.
 pub(super) const UNNAMED: [u8; 16] = *b"an unnamed file\0";
 
 type Debit = (Nonce, Recorded);

@@ -22,6 +22,15 @@ use crate::pay::read::{Payout, Request, Run};
 
 pub(super) type Payment = (Transfer, Recorded);
 
+/// Who has made a payment that no run's batch has.
+#[derive(Clone, Copy, PartialEq)]
+enum Maker {
+    /// This very run, on a ledger that takes no batches.
+    ThisFile,
+    UnnamedFile,
+    Other,
+}
+
 /// Each payment is of the file's run, or has a line's very reference, or is a stray.
 pub(super) struct Paid<'a> {
     args: &'a Args,
@@ -30,8 +39,10 @@ pub(super) struct Paid<'a> {
     exact: HashMap<[u8; 16], (&'a Payout, Vec<Payment>)>,
     /// The runs of those transfers.
     other_runs: HashMap<Nonce, Run>,
-    /// Whether a file with no name has made each of those transfers, as far as that is known.
-    by_unnamed_file: HashMap<Nonce, bool>,
+    /// Who has made each of those transfers, as far as that is known.
+    makers: HashMap<Nonce, Maker>,
+    /// Whether a batch of a run in `--after` has been seen. If not, any payment may be that run's.
+    knows_earlier_run: bool,
     /// Whether those transfers have changed since [`trace_singles`](Self::trace_singles) went through the lines.
     is_untraced: bool,
     strays: Strays,
@@ -59,7 +70,8 @@ impl<'a> Paid<'a> {
             run: RunLines::default(),
             exact: lines.iter().flat_map(references).collect(),
             other_runs: HashMap::new(),
-            by_unnamed_file: HashMap::new(),
+            makers: HashMap::new(),
+            knows_earlier_run: false,
             is_untraced: false,
             outside_runs: Range::default(),
             strays: Strays::new(checked_below),
@@ -92,10 +104,12 @@ impl<'a> Paid<'a> {
         if let Some(origin) = &origin
             && self.exact.contains_key(&transfer.reference.0)
         {
-            self.by_unnamed_file.insert(transfer.nonce, *origin == Origin::Unnamed);
+            let maker = if *origin == Origin::Unnamed { Maker::UnnamedFile } else { Maker::Other };
+            self.makers.insert(transfer.nonce, maker);
         }
         let run = if let Some(Origin::Run(run)) = origin { Some(run) } else { None };
         let Args { run: own, after, .. } = self.args;
+        self.knows_earlier_run |= run.as_ref().is_some_and(|it| after.contains(it));
         let named = own.iter().chain(after).find(|it| it.reference == transfer.reference);
         // With no name, a line can have a reference that only looks like a run's.
         let is_sure = own.is_some() || run.is_some();
@@ -174,11 +188,9 @@ impl<'a> Paid<'a> {
         if self.attested.is_empty() { Ok(()) } else { self.strays.trace(client).await }
     }
 
-    /// For a file with a name, asks whether one without has sent the single payments that its lines match.
+    /// For a file with a name, asks which file has sent the single payments that its lines match.
     pub(super) async fn trace_singles(&mut self, client: &Client, lines: &[&Payout]) -> Result<()> {
-        if self.args.run.is_none() || !self.is_untraced {
-            return Ok(());
-        }
+        let Some(run) = self.args.run.as_ref().filter(|_| self.is_untraced) else { return Ok(()) };
         let outside = lines.iter().filter(|it| self.run.find(it).is_none());
         let matched = outside.filter_map(|it| self.find_by_reference(it).ok().flatten());
         let matched = Vec::from_iter(matched.filter(|(it, _)| {
@@ -186,14 +198,19 @@ impl<'a> Paid<'a> {
         }));
         let nonces = || matched.iter().map(|(it, _)| it.nonce);
         self.outside_runs = nonces().min().unwrap_or_default()..nonces().max().unwrap_or_default();
-        let unknown =
-            matched.iter().filter(|(it, _)| !self.by_unnamed_file.contains_key(&it.nonce));
+        let unknown = matched.iter().filter(|(it, _)| !self.makers.contains_key(&it.nonce));
         let ask = async |&(it, recorded): &Payment| {
-            anyhow::Ok((it.nonce, client.was_salted(recorded, Some(UNNAMED)).await?))
+            for (salt, maker) in [(run.reference.0, Maker::ThisFile), (UNNAMED, Maker::UnnamedFile)]
+            {
+                if client.was_salted(recorded, Some(salt)).await? {
+                    return anyhow::Ok((it.nonce, maker));
+                }
+            }
+            Ok((it.nonce, Maker::Other))
         };
         let found: Vec<_> =
             stream::iter(unknown).map(ask).buffer_unordered(BLOCKS_AT_ONCE).try_collect().await?;
-        self.by_unnamed_file.extend(found);
+        self.makers.extend(found);
         self.is_untraced = false;
         Ok(())
     }
@@ -226,10 +243,16 @@ impl<'a> Paid<'a> {
         }
         let Some((paid, recorded)) = self.find_by_reference(payout)? else { return Ok(None) };
         let id = paid.id();
+        let maker = self.makers.get(&paid.nonce).copied();
+        let maker =
+            maker.filter(|_| self.args.run.is_some() && !self.captured.contains_key(&paid.nonce));
         ensure!(
-            self.args.run.is_none()
-                || self.captured.contains_key(&paid.nonce)
-                || self.by_unnamed_file.get(&paid.nonce) != Some(&true),
+            maker != Some(Maker::Other) || self.args.after.is_empty() || self.knows_earlier_run,
+            "{id} has paid this reference, perhaps in the run before this one, which has left no name. If \
+             that was this line, take it out. If it is due again, add --reuse-references"
+        );
+        ensure!(
+            maker != Some(Maker::UnnamedFile),
             "{id} has paid this reference for a file with no name. If that was this line, take it out, \
              or pay this file with no --run. If it is due again, add --reuse-references"
         );

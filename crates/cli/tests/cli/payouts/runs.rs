@@ -2,12 +2,17 @@
 
 use std::{process::Command, sync::Mutex};
 
+use kedge_client::{Client, ClusterFile, Fate, Stage};
+use kedge_ledger::{
+    Nonce, Order, OrderId, Orders, Signed,
+    testing::{account, transfer},
+};
 use kedge_service::Request;
 use serde_json::Value;
 
 use super::{assert_paid_once, table};
 use crate::{
-    common::{BALANCE, Dev, refuse, succeed},
+    common::{BALANCE, Dev, PATIENCE, refuse, succeed},
     proxy::{Proxy, balance, run},
 };
 
@@ -154,6 +159,50 @@ fn next_months_file_is_not_called_paid_for_having_last_months_references() {
     succeed(&mut table(&dev, "3;4;7;bonus", "--run bonus"));
     refuse(&mut staff(3, "--run feb --after bonus"), "you have confirmed");
     assert_eq!([11, 12, 13].map(|it| balance(&dev, it) - BALANCE), [10, 5, 5]);
+}
+
+/// The lines then go singly, as those of 4a168be5 did.
+#[test]
+fn with_no_key_window_a_run_is_paid_once_and_the_next_is_not_called_paid() {
+    let dev = Dev::start(&["--shards", "1", "--set", "block.key_window_hours=0"]);
+    // It leaves what a batch does.
+    let key = dev.cluster().trial.unwrap().key(account(1));
+    let orders = vec![
+        Order::Cancel(OrderId { payer: account(1), nonce: Nonce(0) }),
+        Order::Pay(transfer(1, 1, 2, 1)),
+    ];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&dev.cluster()).unwrap().with_timeout(PATIENCE);
+        let batch = Signed::new(client.genesis().id(), Orders(orders), &key);
+        assert!(
+            client
+                .submit(batch, Stage::Final)
+                .await
+                .iter()
+                .all(|it| matches!(it, Fate::Acknowledged(_)))
+        );
+    });
+    let staff = |flags| table(&dev, "1;11;5;417\n1;12;6;418", flags);
+    for flags in ["--run jan --after dec", "--run jan --after dec", "--run jan"] {
+        succeed(&mut staff(flags));
+    }
+    refuse(&mut staff("--run feb --after jan"), "perhaps in the run before this one");
+    assert_eq!([11, 12].map(|it| balance(&dev, it) - BALANCE), [5, 6]);
+}
+
+#[test]
+fn a_dry_run_with_a_read_token_knows_each_batchs_file() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let lines = Vec::from_iter((1..=100).map(|n| format!("2;13;{n};{n}"))).join("\n");
+    succeed(&mut table(&dev, &lines, ""));
+    succeed(&mut table(&dev, "1;11;5;a\n1;12;6;b", "--run jan"));
+    let mut file = ClusterFile::load(&dev.cluster_file()).unwrap();
+    file.token = succeed(&mut dev.command_line("token read")).trim().parse().unwrap();
+    file.save(&dev.cluster_file()).unwrap();
+
+    let results = succeed(&mut table(&dev, "1;11;5;A\n1;12;6;B", "--run jan --dry-run"));
+    assert_eq!(results.matches("sent earlier").count(), 2, "{results}");
+    refuse(&mut table(&dev, "2;13;100;100", "--run feb --dry-run"), "for a file with no name");
 }
 
 /// The first few lines of such a file go singly, and the others in batches.
