@@ -112,11 +112,13 @@ class Ledger:
 class Thief(threading.Thread):
     """Stops and continues processes, so that each loses its share of the time."""
 
-    def __init__(self, shares: dict[int, float], burst_s: float, seed: int) -> None:
+    def __init__(
+        self, shares: dict[int, float], burst_s: float, seed: int, spell_s: float = math.inf
+    ) -> None:
         super().__init__(daemon=True)
         self.is_over = threading.Event()
         self.plans = {
-            pid: switches(f"{seed}/{index}", share, burst_s)
+            pid: in_spells(switches(f"{seed}/{index}", share, burst_s), f"{seed}/{index}", spell_s)
             for index, (pid, share) in enumerate(shares.items())
         }
 
@@ -152,6 +154,17 @@ def switches(seed: str, share: float, burst_s: float) -> Iterator[float]:
         else:
             now = stop + bursts.expovariate(1 / burst_s)
             yield from (stop, now)
+
+
+def in_spells(times: Iterator[float], seed: str, spell_s: float) -> Iterator[float]:
+    """Breaks those times into spells of this mean length, with twice as much calm after each."""
+    dice, calm_s = random.Random(f"{seed}/spells"), 0.0
+    end = spell_s * dice.expovariate(1)
+    for stop, resume in zip(times, times, strict=False):
+        if stop > end:
+            calm_s += 2 * spell_s * dice.expovariate(1)
+            end = stop + spell_s * dice.expovariate(1)
+        yield from (stop + calm_s, resume + calm_s)
 
 
 def crowd_share(quantile: float) -> float:
@@ -299,7 +312,8 @@ def measure(options: argparse.Namespace, case: str, scratch: Path) -> dict[str, 
     with ExitStack() as stack:
         ledger = start(stack, options, scratch, keyed=keyed)
         leaders, counted, ticks = ledger.leaders(), ledger.counters(), machine_ticks()
-        thief = Thief(victims(ledger, case), options.burst_ms / 1000, options.seed)
+        burst_s, spell_s = options.burst_ms / 1000, options.spell_ms / 1000
+        thief = Thief(victims(ledger, case), burst_s, options.seed, spell_s)
         thief.start()
         try:
             by_key = BY_KEY * keyed
@@ -350,6 +364,7 @@ def parse() -> argparse.Namespace:
     add_ledger_options(parser)
     add("--verifiers", type=int, default=0)
     add("--burst-ms", type=float, default=30, help="the mean length of a theft")
+    add("--spell-ms", type=float, default=math.inf, help="steal only in spells of this mean length")
     add("--limit-ms", type=int, default=1500)
     add("--regions", action="store_true")
     add("--one-way", action="store_true")

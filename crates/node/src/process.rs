@@ -123,6 +123,12 @@ pub(crate) fn stolen_time() -> Duration {
     Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
 }
 
+/// How many processors [`stolen_time`] is summed over. It is at least one.
+pub(crate) fn machine_processors() -> u32 {
+    let text = fs::read_to_string("/proc/stat").unwrap_or_default();
+    text.lines().skip(1).take_while(|line| line.starts_with("cpu")).count().max(1) as u32
+}
+
 /// The word at `index` of a file, as a number.
 fn number_in(path: &str, index: usize) -> Option<u64> {
     fs::read_to_string(path).ok()?.split_whitespace().nth(index)?.parse().ok()

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kedge_ledger::{NodeId, Record, ShardId, testing::account};
 use kedge_service::{Request, RequestId};
 
-use super::Options;
+use super::{Options, theft::Thieves};
 use crate::{
     agenda::{Time, millis, seconds},
     dice::Dice,
@@ -35,6 +35,8 @@ struct Errand {
 
 pub(super) struct Load {
     shards: u64,
+    is_one_way: bool,
+    pub(super) thieves: Thieves,
     /// For each shard.
     accounts: u64,
     gap: Duration,
@@ -51,8 +53,12 @@ impl Load {
     pub(super) fn new(options: &Options) -> Self {
         Self {
             shards: options.shards as u64,
+            is_one_way: options.one_way,
+            thieves: Thieves::default(),
             accounts: options.accounts.into(),
-            gap: seconds(1) / options.rate / options.shards as u32,
+            gap: seconds(1)
+                / options.rate
+                / if options.one_way { 1 } else { options.shards as u32 },
             dice: Dice::new(options.seed),
             next_payment: None,
             next_tick: Time::ZERO,
@@ -74,8 +80,9 @@ impl Load {
                 self.pay(run, due);
                 continue;
             }
+            let until = end.min(due).min(self.next_tick).min(self.thieves.strike(&mut run.world));
             let is_response = |notice: &Notice| matches!(notice, Notice::Response(..));
-            let notice = run.run_until(end.min(due).min(self.next_tick), is_response)?;
+            let notice = run.run_until(until, is_response)?;
             if let Some(Notice::Response(id, response)) = notice {
                 self.handle(&mut run.world, id, response);
             }
@@ -96,7 +103,7 @@ impl Load {
 
     fn pay(&mut self, run: &mut Run, due: Time) {
         let (payment, accounts) = (self.payments.len(), self.shards * self.accounts);
-        let payer = payment as u64 % accounts;
+        let payer = payment as u64 * if self.is_one_way { self.shards } else { 1 } % accounts;
         let rows = self.dice.within(0..self.accounts);
         let payee = (payer + self.dice.within(1..self.shards) + rows * self.shards) % accounts;
         let (shard, order) = run.clients.wallets.pay(account(payer), account(payee), 1);

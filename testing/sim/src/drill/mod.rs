@@ -8,6 +8,7 @@ mod load;
 mod report;
 #[cfg(test)]
 mod tests;
+mod theft;
 
 use std::time::Duration;
 
@@ -19,8 +20,8 @@ use kedge_ledger::{
 use kedge_service::Counter;
 use serde::Serialize;
 
-pub use self::report::Timings;
-use self::{load::Load, report::Stretch};
+use self::{load::Load, report::Stretch, theft::Thieves};
+pub use self::{report::Timings, theft::Theft};
 pub use crate::world::Region;
 use crate::{
     agenda::{Time, millis, seconds},
@@ -54,6 +55,9 @@ pub struct Options {
     /// Payments a second, for each shard. All go to other shards.
     #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Only shard 0 pays. Its blocks then have no large bundles, as in a ledger of many shards.
+    #[arg(long)]
+    pub one_way: bool,
     /// Accounts, for each shard. With more, each payment adds more to a proof.
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..))]
     pub accounts: u32,
@@ -77,6 +81,10 @@ pub struct Options {
     /// What passes each way between two regions while they are congested.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     pub congested_kbit: u32,
+    /// What hosts steal.
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub theft: Theft,
     /// How long a member may be silent before it is excused [default: as a node's].
     #[arg(long)]
     pub excuse_silent_ms: Option<u64>,
@@ -107,6 +115,8 @@ pub enum Trouble {
     SecondFault,
     /// It is cut off for ten seconds, and just as it returns, c is.
     InTurn,
+    /// Hosts steal processor time in bursts, from the nodes that `--stolen` and its like name.
+    Stolen,
 }
 
 /// Runs the drill.
@@ -167,6 +177,7 @@ impl Drill {
             }
             self.time("trouble", length)?;
             self.run.world.network.heal();
+            self.load.thieves = Thieves::default();
             for node in self.run.world.nodes() {
                 self.run.world.start(node)?;
             }
@@ -194,6 +205,9 @@ impl Drill {
                     outside.iter().partition(|&&it| Region::of(it) == Region::of(outside[0]));
                 world.network.separate(&some, &others, Time::MAX);
             }
+            Trouble::Stolen => {
+                self.load.thieves = Thieves::new(world, &options.theft, options.seed)
+            }
             Trouble::Congested => {
                 world.network.wide.rate = Some(u64::from(options.congested_kbit) * 125);
             }
@@ -212,7 +226,7 @@ impl Drill {
 
     fn time(&mut self, name: &'static str, length: Duration) -> Check {
         let start = self.stretches.last().map_or(self.run.world.now, |it| it.span.end);
-        let before = self.elections();
+        let (before, copies) = (self.elections(), self.copies());
         self.run.world.network.wide.crossed.clear();
         self.load.go_on(&mut self.run, length)?;
         let moves = self.elections().into_iter().zip(before).map(|(now, then)| {
@@ -222,6 +236,7 @@ impl Drill {
             name,
             span: start..self.run.world.now,
             most_moves: moves.max().unwrap_or_default(),
+            copies: self.copies().saturating_sub(copies),
             crossed: std::mem::take(&mut self.run.world.network.wide.crossed),
         });
         Ok(())
@@ -230,6 +245,12 @@ impl Drill {
     fn committees(&self) -> Vec<Committee> {
         let shards = self.run.world.shards().into_iter().map(Committee::Shard);
         shards.chain([Committee::Main]).collect()
+    }
+
+    fn copies(&self) -> u64 {
+        let statuses =
+            self.run.world.nodes().into_iter().filter_map(|it| self.run.world.status(it));
+        statuses.map(|it| it.counters.get(Counter::ProofsCopied)).sum()
     }
 
     /// How many elections each running member of each committee has won.

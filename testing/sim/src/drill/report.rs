@@ -16,6 +16,7 @@ pub(super) struct Stretch {
     pub(super) name: &'static str,
     pub(super) span: Range<Time>,
     pub(super) most_moves: u64,
+    pub(super) copies: u64,
     pub(super) crossed: BTreeMap<Kind, u64>,
 }
 
@@ -39,6 +40,8 @@ pub(super) struct Phase {
     pub(super) credited_longest_ms: u64,
     /// The most times that one committee's lead moved.
     pub(super) most_moves: u64,
+    /// The late segments that were dealt to one more prover.
+    pub(super) copies: u64,
     /// The bytes of messages between regions, for each payment.
     pub(super) wide_bytes: u64,
     pub(super) wide_bytes_by_kind: BTreeMap<String, u64>,
@@ -54,7 +57,7 @@ impl Timings {
 
 impl Phase {
     fn new(shards: usize, stretch: &Stretch, payments: &[Payment]) -> Self {
-        let Stretch { name, span, most_moves, crossed } = stretch;
+        let Stretch { name, span, most_moves, copies, crossed } = stretch;
         let payments = Vec::from_iter(payments.iter().filter(|it| span.contains(&it.due)));
         let acknowledged = |rank| percentile_ms(payments.iter().map(|it| it.acknowledged), rank);
         let credited = |rank, is_chosen: &dyn Fn(&Payment) -> bool| {
@@ -74,6 +77,7 @@ impl Phase {
             worst_shard_p99_ms: by_shard.max().unwrap_or_default(),
             credited_longest_ms: credited(100, &|_| true),
             most_moves: *most_moves,
+            copies: *copies,
             wide_bytes: each(crossed.values().sum()),
             wide_bytes_by_kind: by_kind.filter(|(_, bytes)| *bytes > 0).collect(),
             longest_by_second_ms: by_second.collect(),

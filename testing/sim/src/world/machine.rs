@@ -58,6 +58,8 @@ pub(crate) struct Machine {
     pub(crate) scheduling_delay: Duration,
     /// Whether its own work is the reason for that.
     pub(crate) is_saturated: bool,
+    /// What its kernel has counted as stolen, with all of any theft that is under way.
+    pub(crate) stolen: Duration,
     /// Whether it can make two proofs at once.
     pub(crate) has_spare_core: bool,
     /// Its priority as a leader, from its next start.
@@ -150,6 +152,7 @@ impl Machine {
             operation_times: Default::default(),
             scheduling_delay: Duration::ZERO,
             is_saturated: false,
+            stolen: Duration::ZERO,
             has_spare_core: false,
             priority: 0,
             relocated_in: Edition(0),

@@ -17,6 +17,7 @@ mod regions;
 mod replacing;
 mod store;
 mod tap;
+mod theft;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -41,6 +42,7 @@ pub(super) use self::{
     network::{Network, Weather},
     power::Stop,
     regions::PRIORITIES,
+    theft::Thief,
 };
 use super::{
     agenda::{Agenda, Time},
@@ -312,6 +314,7 @@ impl World {
             is_saturated,
             has_spare_core,
             scheduling_delay,
+            stolen,
             ..
         }) = self.machines.get_mut(&node)
         else {
@@ -327,6 +330,7 @@ impl World {
             process.next_vitals = now + VITALS_INTERVAL;
             let vitals = Vitals {
                 links: self.network.segments(node),
+                stolen: *stolen,
                 is_saturated: *is_saturated,
                 has_spare_core: *has_spare_core,
                 is_expired: false,

@@ -156,18 +156,6 @@ impl World {
         }
     }
 
-    /// Pauses `node` as a host does that steals its processors, so its proofs stand still too.
-    #[cfg(test)]
-    pub(crate) fn steal(&mut self, node: NodeId, length: std::time::Duration) {
-        self.pause(node, self.now + length);
-        let process = self.machines.get_mut(&node).and_then(|it| it.process.as_mut());
-        for (start, end) in process.into_iter().flat_map(|it| it.proofs.values_mut()) {
-            if let Some(finish) = self.agenda.take_if(*end, |_| true) {
-                (*start, *end) = (*start + length, self.agenda.add(end.at + length, finish));
-            }
-        }
-    }
-
     pub(crate) fn is_healthy(&mut self, node: NodeId) -> bool {
         let is_healthy = self.status(node).is_some_and(|it| it.readiness == Readiness::Healthy);
         let machine = self.machine(node);

@@ -1,13 +1,12 @@
-//! Hosts that steal their machines' processors in bursts, as `scripts/stolen.py` does to real processes.
+//! What credits suffer when hosts steal their machines' processors.
 
 use std::time::Duration;
 
-use kedge_ledger::NodeId;
 use kedge_service::{Counter, Request};
 use rayon::prelude::*;
 
 use super::{Check, Mode, Steady, Stop, Time, committee, millis, seconds};
-use crate::{dice::Dice, scenarios::traffic::committees};
+use crate::{dice::Dice, scenarios::traffic::committees, world::Thief};
 
 /// Who loses what part of its time.
 #[derive(Clone, Copy, Debug)]
@@ -30,41 +29,8 @@ struct Outcome {
     copies: u64,
 }
 
-/// When one node is next stopped, and what it loses until when.
-struct Thief {
-    node: NodeId,
-    dice: Dice,
-    next_at: Time,
-    percent: u64,
-    until: Time,
-}
-
-impl Thief {
-    fn strike(&mut self, steady: &mut Steady, burst: Duration) {
-        let now = steady.run.world.now;
-        if now >= self.until {
-            let quantiles = [(0, 0), (50, 10), (88, 25), (97, 45), (100, 66)];
-            let at = self.dice.within(0..100);
-            let pair = quantiles.windows(2).find(|it| at < it[1].0).expect("they reach 100");
-            let ((low, least), (high, most)) = (pair[0], pair[1]);
-            self.percent = (least + (most - least) * (at - low) / (high - low)).max(1);
-            self.until = now + seconds(10);
-        }
-        if now >= self.next_at {
-            let length = self.exponential(burst);
-            steady.run.world.steal(self.node, length);
-            let rest = burst * (100 - self.percent as u32) / self.percent as u32;
-            self.next_at = now + length + self.exponential(rest);
-        }
-    }
-
-    fn exponential(&mut self, mean: Duration) -> Duration {
-        mean.mul_f64(-(self.dice.within(1..10_000) as f64 / 10_000.0).ln())
-    }
-}
-
 /// Three regions, with every leader in the first, and a spare core in every member.
-fn in_regions(seed: u64) -> Check<Steady> {
+pub(super) fn in_regions(seed: u64) -> Check<Steady> {
     let mut steady = Steady::idle_with(Mode::Segmented, |plan| {
         (plan.setup.seed, plan.has_spare_cores) = (seed, true);
         plan.priorities = crate::world::PRIORITIES;
@@ -100,13 +66,11 @@ fn play(theft: Theft, burst: Duration, seed: u64) -> Check<Outcome> {
         steady.load(seconds(5))?;
     }
     let (mut dice, start) = (Dice::new(seed), steady.run.world.now);
-    let mut thieves = Vec::from_iter(victims.into_iter().map(|(node, percent)| {
-        let until = if percent == 0 { start } else { Time::MAX };
-        Thief { node, dice: dice.split(), next_at: start, percent, until }
-    }));
+    let mut thieves =
+        Vec::from_iter(victims.into_iter().map(|it| Thief::new(start, it, dice.split())));
     let (window, first) = (start..start + seconds(30), steady.final_height().next().0);
     while steady.run.world.now < window.end {
-        thieves.iter_mut().for_each(|thief| thief.strike(&mut steady, burst));
+        thieves.iter_mut().for_each(|thief| thief.strike(&mut steady.run.world, burst));
         let next = thieves.iter().map(|it| it.next_at).fold(window.end, Time::min);
         steady.load(next.saturating_sub(steady.run.world.now))?;
     }
