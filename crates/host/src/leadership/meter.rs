@@ -1,10 +1,12 @@
 //! Measuring what this member would cost its committee as the leader.
 //!
-//! Every member measures the same three things, whether it leads or not, so that they compare:
+//! Every member measures the same four things, whether it leads or not, so that they compare:
 //!
 //! - **The round trip to a majority.** Probes share the consensus links and the main loop with the
-//!   log, so a starved processor shows as well as a slow network. A process that is stopped and run in
-//!   turns has its replies before it is stopped again, so timers that fire late count too.
+//!   log, so a starved processor shows as well as a slow network.
+//! - **The time that it loses.** A process that is stopped and run in turns has its replies before it is
+//!   stopped again, so timers that fire late count too. Those miss short stalls, which the kernel
+//!   counts if a hypervisor is their cause.
 //! - **The time that its log takes to sync.**
 //! - **The share of its packets that are lost.** On a busy connection TCP repairs a loss within a
 //!   round trip, so probes hardly notice what costs a quiet client's connection a timeout.
@@ -37,6 +39,9 @@ const TIMER_SLACK: Duration = Duration::from_millis(5);
 /// counted over this long. A credit meets its leaders' stalls at so many steps.
 const THEFT_WINDOW: Duration = Duration::from_secs(3);
 const THEFT_WEIGHT: u32 = 5;
+/// What a hypervisor that took all of its time would count as. Work queues up, so that goes
+/// by the square of the share: a tenth counts as 4 ms, and half as 100.
+const STOLEN_COST: Duration = Duration::from_millis(400);
 /// A link is lost once this many probes in a row have gone unanswered, for at least this long.
 const LOST_AFTER: (u32, Duration) = (4, Duration::from_millis(700));
 /// The most samples in a window. Older ones are dropped.
@@ -57,24 +62,32 @@ pub(crate) trait SyncTimer {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Cost {
     pub(super) round_trip: Duration,
+    /// For late timers, which its own work can cause too.
+    pub(super) stalls: Duration,
+    /// For the time that a hypervisor has taken.
+    pub(super) stolen: Duration,
     pub(super) sync: Duration,
     pub(super) loss: Duration,
 }
 
 impl Cost {
     pub(super) fn total(self) -> Duration {
-        self.round_trip.saturating_add(self.sync).saturating_add(self.loss)
+        self.without_disk().saturating_add(self.sync)
     }
 
     pub(super) fn without_disk(self) -> Duration {
-        self.round_trip.saturating_add(self.loss)
+        self.round_trip.saturating_add(self.lost_time()).saturating_add(self.loss)
     }
 
-    /// What is left if the round trips are put down to a queue in the main loop. A sync is timed
-    /// by that loop too, which is late both to start it and to see it end.
+    pub(super) fn lost_time(self) -> Duration {
+        self.stalls.saturating_add(self.stolen)
+    }
+
+    /// What is left if the round trips and stalls are put down to a queue in the main loop. A sync is
+    /// timed by that loop too, which is late both to start it and to see it end.
     pub(super) fn without_queueing(self) -> Self {
-        let sync = self.sync.saturating_sub(2 * self.round_trip);
-        Self { round_trip: Duration::ZERO, sync, ..self }
+        let sync = self.sync.saturating_sub(2 * (self.round_trip + self.stalls));
+        Self { round_trip: Duration::ZERO, stalls: Duration::ZERO, sync, ..self }
     }
 }
 
@@ -202,10 +215,11 @@ impl Meter {
         let mut round_trips: Vec<_> = self.links.iter().filter_map(round_trip).collect();
         round_trips.sort();
         // The member itself is one of the majority.
-        let round_trip =
-            self.stall_cost(now).max(*round_trips.get(MAJORITY - 2)?) + self.theft_cost(now);
+        let round_trip = self.stall_cost(now).max(*round_trips.get(MAJORITY - 2)?);
         Some(Cost {
             round_trip,
+            stalls: self.theft_cost(now),
+            stolen: STOLEN_COST.mul_f64(self.stolen_share().unwrap_or_default().powi(2)),
             sync: self.disk_waits.mean()?,
             loss: self.loss().unwrap_or_default(),
         })
@@ -225,6 +239,13 @@ impl Meter {
         lengths.sort();
         let cost = |length: &Duration| length.mul_f64(length.div_duration_f64(THEFT_WINDOW));
         lengths.iter().rev().skip(2).map(cost).sum::<Duration>() * THEFT_WEIGHT
+    }
+
+    /// The window is shorter than a leader must be slow for, so one stall moves nothing.
+    fn stolen_share(&self) -> Option<f64> {
+        let ((then, first), (now, last)) = (self.vitals.0.front()?, self.vitals.0.back()?);
+        let stolen = last.stolen.checked_sub(first.stolen)?;
+        Some(stolen.div_duration_f64(now.since(*then).max(LOSS_WINDOW / 2)).min(1.0))
     }
 
     /// The worst link is left out, so that one colleague's trouble is not taken for this

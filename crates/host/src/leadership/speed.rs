@@ -16,6 +16,8 @@ use crate::LeadershipSettings;
 const PRECEDENT_LIFE: Duration = Duration::from_secs(3);
 /// How much further away than its colleagues a member may be, besides the margin.
 const MAX_DETOUR: Duration = Duration::from_millis(40);
+/// Lost time is what ails a member once it makes one part in so many of its cost.
+const TELLING_PART: u32 = 3;
 /// How long every round of probes must have found a member's network or processor slow, for it to
 /// count as lagging, and how long none must have, for it to count as recovered.
 const LAG_ONSET: Duration = Duration::from_millis(700);
@@ -48,6 +50,8 @@ struct Suspicion {
     own_lowest: Duration,
     own_lowest_without_disk: Duration,
     highest: Costs,
+    /// The least that any follower has cost.
+    best: Option<Duration>,
 }
 
 /// The last leader that found itself slow. If it recovers as a follower, and its successor is as
@@ -78,14 +82,16 @@ impl Speedometer {
     }
 
     /// Takes in one round of probes. A leader is slow if its lowest cost over a while is far above
-    /// the highest of most followers.
+    /// the highest of most followers, or if it loses time and that is far above the best follower's.
     pub(super) fn judge(&mut self, now: Moment, meter: &Meter, costs: Costs, leads: bool) -> Pace {
         // An overloaded member's probes queue behind its work, as any other's would.
         let own = meter.cost(now);
         let own = own.map(|it| if meter.is_saturated() { it.without_queueing() } else { it });
         // A slow disk is no lag, since proofs do not wait for it.
         let without_disk = own.map_or(Duration::ZERO, Cost::without_disk);
-        self.note_lag(now, self.bars.is_slow(without_disk, without_disk, typical(&costs)));
+        let is_robbed = own.is_some_and(|it| self.bars.is_robbed(it, without_disk, best(&costs)));
+        let lags = self.bars.is_slow(without_disk, without_disk, typical(&costs));
+        self.note_lag(now, lags || is_robbed);
 
         self.suspicion = own.filter(|_| leads).and_then(|own| self.suspect(now, own, costs));
         self.precedent.take_if(|it| now.since(it.confirmed_at) > PRECEDENT_LIFE);
@@ -96,16 +102,15 @@ impl Speedometer {
         let without_disk = suspicion.own_lowest_without_disk.min(latest);
         let lowest =
             suspicion.own_lowest.min(without_disk.saturating_add(meter.sustained_sync(now)));
+        let is_stolen = own.is_some_and(|it| it.stolen * TELLING_PART >= it.total());
         let is_the_load = self.precedent.is_some_and(|it| {
-            self.bars.is_over(it.cost, costs[it.seat.index()])
+            !is_stolen
+                && self.bars.is_over(it.cost, costs[it.seat.index()])
                 && !self.bars.is_over(lowest, Some(it.cost))
         });
         let is_slow = now.since(suspicion.since) >= self.slow_for
-            && self.bars.is_slow(
-                lowest,
-                without_disk,
-                suspicion.highest.into_iter().flatten().min(),
-            );
+            && (self.bars.is_slow(lowest, without_disk, best(&suspicion.highest))
+                || own.is_some_and(|it| self.bars.is_robbed(it, without_disk, suspicion.best)));
         if is_slow && !is_the_load { Pace::Slow } else { Pace::Suspect }
     }
 
@@ -128,15 +133,18 @@ impl Speedometer {
             own_lowest: own.total(),
             own_lowest_without_disk: own.without_disk(),
             highest: costs,
+            best: best(&costs),
         };
         let extended = self.suspicion.map(|it| Suspicion {
             since: it.since,
             own_lowest: it.own_lowest.min(fresh.own_lowest),
             own_lowest_without_disk: it.own_lowest_without_disk.min(fresh.own_lowest_without_disk),
             highest: Seat::ALL.map(|seat| it.highest[seat.index()].max(costs[seat.index()])),
+            best: it.best.into_iter().chain(fresh.best).min(),
         });
         let holds = |it: &Suspicion| {
             self.bars.is_slow(it.own_lowest, it.own_lowest_without_disk, typical(&it.highest))
+                || self.bars.is_robbed(own, it.own_lowest_without_disk, it.best)
         };
         extended.into_iter().chain([fresh]).find(holds)
     }
@@ -157,6 +165,13 @@ impl Bars {
         self.is_slow(cost, cost, Some(other))
     }
 
+    /// Whether a member that loses time costs far more than the `best` of its colleagues. Their typical
+    /// cost is no yardstick for that, since in three regions it is the distance to the third. Nor is
+    /// their highest, since their round trips meet its stalls.
+    fn is_robbed(&self, own: Cost, cost: Duration, best: Option<Duration>) -> bool {
+        own.lost_time() * TELLING_PART >= own.total() && self.is_over(cost, best)
+    }
+
     /// Where regions are far apart, the factor would hide a long delay. Disks are too uneven for that test.
     fn is_slow(&self, cost: Duration, without_disk: Duration, other: Option<Duration>) -> bool {
         let is_far = |other| without_disk.saturating_sub(other) > MAX_DETOUR + self.margin;
@@ -174,6 +189,10 @@ impl Bars {
 
 pub(super) fn cost_in(report: &Report) -> Duration {
     report.cost_us.map_or(Duration::MAX, |cost| Duration::from_micros(cost.into()))
+}
+
+fn best(costs: &Costs) -> Option<Duration> {
+    costs.iter().flatten().min().copied()
 }
 
 /// The cost that more than half of the colleagues match or beat.
