@@ -1,7 +1,8 @@
 //! What a member knows of the machine that it runs on: when that has stood still, and what it can spare.
 //!
 //! A host that steals CPU stops the whole process, so the member's own timers come late. That shows
-//! the share of a core that it gets, whether or not it is proving.
+//! the share of a core that it gets, whether or not it is proving. Stalls that are shorter than a tick
+//! hide from timers, so the kernel's count of stolen time is used too.
 
 use std::time::Duration;
 
@@ -31,9 +32,16 @@ pub(crate) struct Machine {
     /// All its stalls together, and when the last ended.
     stalled: Duration,
     woke_at: Option<Moment>,
-    /// The share of its time that had lately been stolen then.
-    stolen: f64,
+    /// The share of its time that it has lately lost: by its timers, and by the kernel's count.
+    lost: Share,
+    stolen: Share,
+    /// That count, at the last reading.
+    stolen_so_far: Option<Duration>,
 }
+
+/// A share of the recent past, and when it was last added to.
+#[derive(Default)]
+struct Share(f64, Moment);
 
 impl Machine {
     /// The member is running.
@@ -41,9 +49,15 @@ impl Machine {
         let ran_at = std::mem::replace(&mut self.ran_at, now);
         if let Some(due_at) = self.due_at.take_if(|at| now > *at + TIMER_SLACK) {
             let stall = now.since(ran_at).min(now.since(due_at) + MAX_UNSEEN);
-            let weight = 1.0 - fading(stall.min(MAX_STALL));
-            self.stolen = (self.stolen_share(now) + weight).min(1.0);
+            self.lost.add(now, stall);
             (self.stalled, self.woke_at) = (self.stalled + stall, Some(now));
+        }
+    }
+
+    /// Takes what a hypervisor has stolen so far from the average processor.
+    pub(crate) fn note_stolen(&mut self, now: Moment, so_far: Duration) {
+        if let Some(before) = self.stolen_so_far.replace(so_far) {
+            self.stolen.add(now, so_far.saturating_sub(before));
         }
     }
 
@@ -67,12 +81,19 @@ impl Machine {
     }
 
     pub(crate) fn capacity(&self, now: Moment) -> Capacity {
-        let stolen_percent = (self.stolen_share(now) * 100.0) as u8;
+        let stolen_percent = (self.lost.at(now).max(self.stolen.at(now)) * 100.0) as u8;
         Capacity { stolen_percent, has_spare_core: self.has_spare_core, lags: self.lags }
     }
+}
 
-    fn stolen_share(&self, now: Moment) -> f64 {
-        self.woke_at.map_or(0.0, |at| self.stolen * fading(now.since(at)))
+impl Share {
+    fn add(&mut self, now: Moment, stall: Duration) {
+        let weight = 1.0 - fading(stall.min(MAX_STALL));
+        *self = Self((self.at(now) + weight).min(1.0), now);
+    }
+
+    fn at(&self, now: Moment) -> f64 {
+        self.0 * fading(now.since(self.1))
     }
 }
 

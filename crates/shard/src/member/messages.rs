@@ -1,6 +1,6 @@
 //! Which of a member's machines takes each message, and from whom.
 
-use kedge_ledger::{Height, NodeId, Seat, ShardId, Verdict};
+use kedge_ledger::{Anchor, Height, NodeId, Seat, ShardId, Verdict};
 use kedge_service::{Counter, Overload};
 use kedge_wire::{Detour, Errand, FullPulse, Moving, ToMain, ToShard};
 
@@ -50,13 +50,7 @@ impl Member {
                     leader.inbox.handle_nudge(&mut self.context, (shard, seat));
                 }
             }
-            (NodeId::Main(seat), ToShard::Anchors(anchors)) => {
-                let offered = Vec::from_iter(anchors.iter().map(|anchor| &anchor.main));
-                Recertifying::handle_offers(&self.context, self.chain.outbox_mut(), &offered);
-                if let Some(leader) = &mut self.leader {
-                    leader.anchoring.handle_anchors(&self.context, &self.chain, seat, anchors);
-                }
-            }
+            (NodeId::Main(seat), ToShard::Anchors(anchors)) => self.handle_anchors(seat, anchors),
             (NodeId::Main(_), ToShard::Certificate(main)) => {
                 Recertifying::handle_offers(&self.context, self.chain.outbox_mut(), &[&main]);
             }
@@ -173,6 +167,15 @@ impl Member {
                 context.tell_shard(source, &Moving::Short(source));
             }
             _ => context.counters.count(Counter::MessagesOutOfRole),
+        }
+    }
+
+    fn handle_anchors(&mut self, from: Seat, anchors: Vec<Anchor>) {
+        let offered = Vec::from_iter(anchors.iter().map(|anchor| &anchor.main));
+        Recertifying::handle_offers(&self.context, self.chain.outbox_mut(), &offered);
+        match &mut self.leader {
+            Some(it) => it.anchoring.handle_anchors(&self.context, &self.chain, from, anchors),
+            None => self.last_anchors = Some((from, anchors)),
         }
     }
 

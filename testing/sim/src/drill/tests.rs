@@ -83,6 +83,56 @@ fn a_survivor_that_restarts_ten_seconds_after_a_region_is_lost_costs_under_two_s
     }
 }
 
+/// A drill in which only shard 0 pays, and hosts steal as `flags` say.
+fn stolen(flags: &str) -> [Phase; 4] {
+    drill(&format!("stolen --shards 2 --one-way --spare-cores --rate 50 --accounts 16 {flags}"))
+}
+
+/// The probation is over a minute after the move.
+#[test]
+fn a_lead_leaves_a_region_whose_members_both_lose_half_their_time_and_comes_back_once() {
+    let [calm, onset, rest, after] = stolen("--stolen 50,50 --seconds 24");
+    assert_eq!([onset.most_moves, rest.most_moves, after.most_moves], [1, 0, 1]);
+    assert!(rest.credited_p99_ms <= calm.credited_p99_ms + 70);
+}
+
+/// Timers miss the first kind of stall, and the kernel the second.
+#[test]
+fn the_main_shards_lead_leaves_such_a_region_too_however_the_time_is_lost() {
+    for kind in ["--burst-ms 3", "--uncounted"] {
+        let [calm, onset, rest, _] =
+            stolen(&format!("--stolen-from-main 50,50 {kind} --seconds 4"));
+        assert_eq!([onset.most_moves, rest.most_moves], [1, 0]);
+        assert!(rest.credited_p99_ms <= calm.credited_p99_ms + 70);
+    }
+}
+
+#[test]
+fn a_lead_stays_where_it_is_while_all_five_lose_as_much_or_its_region_loses_little() {
+    for percents in ["50,50,50,50,50", "12,12"] {
+        let phases = stolen(&format!("--stolen {percents} --burst-ms 15 --seconds 8"));
+        assert_eq!(phases.map(|it| it.most_moves), [0; 4]);
+    }
+}
+
+#[test]
+fn members_that_lose_time_in_spells_are_dealt_nothing_between_the_spells() {
+    let flags = "--stolen 0,65,65 --burst-ms 4 --spell-ms 1500 --seconds 12 --seed 3";
+    let [calm, _, rest, _] = stolen(flags);
+    assert!(rest.credited_p99_ms <= calm.credited_p99_ms + 100);
+}
+
+#[test]
+fn a_segment_is_copied_soon_after_its_prover_begins_to_lose_time() {
+    let added_ms = (1..=4).map(|seed| {
+        let [calm, onset, ..] =
+            stolen(&format!("--stolen 0,0,50 --burst-ms 4 --seconds 1 --seed {seed}"));
+        onset.credited_longest_ms.saturating_sub(calm.credited_longest_ms)
+    });
+    let mean_ms = added_ms.sum::<u64>() / 4;
+    assert!(mean_ms <= 280, "{mean_ms} ms");
+}
+
 /// K61. A proof takes three times its cost, and blocks stay as large.
 #[test]
 #[should_panic(expected = "a credit took")]

@@ -6,6 +6,7 @@ mod distance;
 mod failures;
 mod fallback;
 mod form;
+mod handovers;
 mod shared;
 mod slowness;
 mod stalls;
@@ -49,6 +50,8 @@ struct Steady {
     /// Each payment that has had no answer, and when it is sent again.
     unanswered: BTreeMap<Nonce, (Time, Checked)>,
     awaited: BTreeMap<RequestId, Ticket>,
+    /// The deliveries that were awaited at a member that then gave up the lead.
+    refused: Vec<Ticket>,
     /// When each payment was made, until it is credited.
     uncredited: BTreeMap<Nonce, Time>,
     /// When each credited payment was made, and how long it took.
@@ -88,6 +91,7 @@ impl Steady {
             next_nonce,
             unanswered,
             awaited,
+            refused: Vec::new(),
             uncredited,
             waits: Vec::new(),
         })
@@ -136,6 +140,11 @@ impl Steady {
 
     fn submit(&mut self) {
         let world = &mut self.run.world;
+        if let Some(leader) = world.leader(committee(1)) {
+            for ticket in self.refused.drain(..) {
+                self.awaited.insert(world.ask(leader, Request::AwaitDelivery(ticket)), ticket);
+            }
+        }
         let leader = world.leader(committee(0));
         let Some(leader) = leader.filter(|_| world.now >= self.searches_at) else { return };
         for (due, payment) in self.unanswered.values_mut() {
@@ -150,8 +159,12 @@ impl Steady {
     fn follow(&mut self, end: Time) -> Check<Duration> {
         self.submit();
         let mut longest = Duration::ZERO;
-        let is_reply = |notice: &Notice| matches!(notice, Notice::Response(_, Some(Ok(_))));
-        while let Some(Notice::Response(id, Some(Ok(reply)))) = self.run.run_until(end, is_reply)? {
+        let is_reply = |notice: &Notice| matches!(notice, Notice::Response(_, Some(_)));
+        while let Some(Notice::Response(id, Some(reply))) = self.run.run_until(end, is_reply)? {
+            let Ok(reply) = reply else {
+                self.refused.extend(self.awaited.remove(&id));
+                continue;
+            };
             let world = &mut self.run.world;
             // A wait for a delivery ends after some seconds, and is then begun again.
             if let (Some(ticket), Reply::Record(None)) = (self.awaited.remove(&id), &reply) {

@@ -220,7 +220,10 @@ impl Turns {
         let rank = |&seat: &Seat| {
             let delay = self.way_to_verifiers(context, seat)
                 + self.penalty(context, &self.records[seat.index()])
-                + GATHERING.mul_f64(self.slowness(context, seat) - 1.0);
+                + GATHERING.mul_f64(
+                    self.slowness(context, seat) + self.records[seat.index()].risk(context.now)
+                        - 1.0,
+                );
             let rota = (height.0 as usize).wrapping_add(seat.index()) % SEATS;
             (turn.failed[seat.index()], grains(delay), seat == context.seat, rota)
         };

@@ -15,6 +15,8 @@ use crate::{MAX_PROVER_LAG, context::Context, distances::in_grains, pulses, sett
 /// A leader has clients to serve, and a member's two threads stall together. So either is chosen
 /// only if it gains this much.
 const RELUCTANCE: Duration = millis(25);
+/// The same for a member that has just been twice as slow as it is now. That is what a segment would lose.
+const RISK_DELAY: Duration = millis(400);
 /// What counts as added to the way to a member that loses packets, or has slow links.
 const LAG_DELAY: Duration = millis(100);
 /// The same for one that has not executed the last block but one, or whose proof was rejected.
@@ -22,6 +24,8 @@ pub(super) const LAST_RESORT: Duration = millis(1000);
 /// Equal followers take turns: one that has had a task within this time counts as later than it is,
 /// by so small a part of what is left of that time.
 const REST: (Duration, u32) = (millis(2000), 100);
+/// A task that is slower than its prover's usual ones by no more than this part shows nothing new.
+const USUAL_SPREAD: f64 = 0.1;
 /// Word is overdue this long after it could have come.
 const GRACE: Duration = millis(20);
 
@@ -57,8 +61,9 @@ impl Turns {
             for (index, &busy) in busy_for.iter().enumerate() {
                 let is_second = index > 0 || busy_for.get(1).is_some_and(|it| !it.is_zero());
                 let reasons = usize::from(seat == context.seat) + usize::from(is_second);
-                let reluctance =
-                    REST.0.saturating_sub(rested) / REST.1 + RELUCTANCE * reasons as u32;
+                let reluctance = REST.0.saturating_sub(rested) / REST.1
+                    + RELUCTANCE * reasons as u32
+                    + RISK_DELAY.mul_f64(record.risk(context.now));
                 threads.push(Thread { seat, busy_for: busy, delay, slowness, reluctance });
             }
         }
@@ -94,7 +99,7 @@ impl Turns {
         let usual = self.records[seat.index()].slowness();
         let pace = attempt.forecast.unwrap_or(usual);
         let left = match cost.checked_sub(worked.div_f64(pace)) {
-            Some(unburnt) => unburnt.mul_f64(pace.max(usual)),
+            Some(unburnt) => unburnt.mul_f64(pace_ahead(pace, usual)),
             None => worked.saturating_sub(cost.mul_f64(pace)),
         };
         // A forecast could always promise an end just ahead.
@@ -126,4 +131,10 @@ impl Turns {
             Duration::ZERO
         }
     }
+}
+
+/// The slowness to expect for the rest of a task, from its `pace` so far and its prover's `usual` one.
+/// A pace is a mean since the task began, so one that has turned bad shows only a part of that.
+fn pace_ahead(pace: f64, usual: f64) -> f64 {
+    pace.max(usual) * (pace / usual - USUAL_SPREAD).max(1.0).powi(2)
 }

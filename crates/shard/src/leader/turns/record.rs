@@ -20,6 +20,11 @@ const MAX_SLOWNESS: f64 = 1000.0;
 const MAX_STOLEN_PERCENT: u8 = 90;
 /// No member is expected to be slower by more than this than its latest task was.
 const MAX_GRUDGE: f64 = 1.0;
+/// Hosts steal in spells. So a member's worst slowness, up to this, fades only with this time constant.
+const MAX_WORST: f64 = 2.0;
+const WORST_MEMORY: Duration = millis(30_000);
+/// Slowness that varies by no more than this is no risk.
+const NO_RISK: f64 = 0.15;
 
 pub(super) struct Record {
     /// The last block that it has endorsed in this term, and so has executed.
@@ -29,6 +34,8 @@ pub(super) struct Record {
     pub(super) capacity: Capacity,
     /// How much time its tasks have lately taken for each second of CPU, apart from stolen time.
     pub(super) unexplained: f64,
+    /// The highest slowness that it has lately admitted to, and when.
+    worst: (f64, Moment),
     /// When it was last given a task, and when it last finished one.
     pub(super) dealt_at: Moment,
     pub(super) proved_at: Moment,
@@ -45,6 +52,7 @@ impl Record {
             declines_until: None,
             capacity: Capacity::default(),
             unexplained: 1.0,
+            worst: (1.0, now),
             dealt_at: now,
             proved_at: now,
             stranded_until: Moment::default(),
@@ -63,6 +71,25 @@ impl Record {
     /// How much time it is expected to take for each second of CPU.
     pub(super) fn slowness(&self) -> f64 {
         self.unexplained * self.admitted()
+    }
+
+    /// Takes what it last said that it could do.
+    pub(super) fn review(&mut self, now: Moment, capacity: Capacity) {
+        self.capacity = capacity;
+        let slowness = self.admitted().min(MAX_WORST);
+        if slowness >= self.worst(now) {
+            self.worst = (slowness, now);
+        }
+    }
+
+    /// How much slower than now theft has lately made it, and so may again in the middle of a task.
+    pub(super) fn risk(&self, now: Moment) -> f64 {
+        (self.worst(now) - self.admitted() - NO_RISK).max(0.0)
+    }
+
+    fn worst(&self, now: Moment) -> f64 {
+        let (slowness, at) = self.worst;
+        1.0 + (slowness - 1.0) * (-now.since(at).div_duration_f64(WORST_MEMORY)).exp()
     }
 
     /// Learns from an attempt that has just been said to be proved.

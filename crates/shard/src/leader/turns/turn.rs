@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_committee::Moment;
-use kedge_ledger::{Block, Height, SEATS, Seat};
+use kedge_ledger::{Block, Height, Piece, SEATS, Seat};
 use kedge_proof::{MAX_SEGMENTS, Share, Span};
 use kedge_wire::{ProofTask, Pulse, ToShard};
 
@@ -227,12 +227,8 @@ impl Turn {
     /// Takes over the tasks that members say they have. A gap between them becomes a part without
     /// a prover. A whole proof stands alone, as it does for its prover.
     pub(super) fn inherit(&mut self, context: &Context, block: &Block, pulses: &Pulses) {
-        let (whole, mut claims) = (Span::whole(block), Vec::new());
-        for (seat, pulse) in pulses.current(context.now) {
-            let said = pulse.proved.iter().chain(&pulse.proving);
-            let said = said.filter(|it| it.height == self.height && it.span.fits(block));
-            claims.extend(said.map(|said| (seat, *said)));
-        }
+        let (whole, mut claims) = (Span::whole(block), self.claims(context, pulses));
+        claims.retain(|(_, said)| said.span.fits(block));
         claims.sort_by_key(|(seat, said)| (said.span != whole, said.span, said.gatherer != *seat));
 
         let mut gaps = Vec::new();
@@ -241,9 +237,7 @@ impl Turn {
             if span.start >= start {
                 gaps.extend((span.start > start).then_some(Span { start, end: span.start }));
                 let part = Part::of(context, block, span, pulses.share(seat, self.height, span));
-                self.parts.push(part);
-                let attempt = Attempt::new(context, part, seat, Role::Awaited);
-                self.add(Attempt { is_inherited: true, ..attempt });
+                self.add_inherited(context, part, seat);
             }
         }
         for gap in gaps {
@@ -253,15 +247,61 @@ impl Turn {
         if self.parts.len() + usize::from(!self.is_all_dealt()) > MAX_SEGMENTS {
             self.start_over();
         } else if self.is_cut() {
-            let naming = |seat| claims.iter().filter(move |it| it.1.gatherer == seat);
-            // While there is no gatherer, each task names its own prover.
-            let was_gatherer = |&seat: &Seat| {
-                naming(seat).any(|it| it.0 == seat)
-                    && (self.is_all_dealt() || naming(seat).any(|it| it.0 != seat))
-            };
-            let gatherer = self.awaited().map(|it| it.prover).find(was_gatherer);
-            self.set_gatherer(context.now, gatherer);
+            self.keep_gatherer(context.now, &claims);
         }
+    }
+
+    /// The same while the block is open and has these `pieces`. It tells whether the tasks follow one
+    /// another from its start, so that more can be streamed after them.
+    pub(super) fn inherit_open(
+        &mut self,
+        context: &Context,
+        pieces: &[Piece],
+        pulses: &Pulses,
+    ) -> bool {
+        let mut claims = self.claims(context, pulses);
+        claims.sort_by_key(|(seat, said)| (said.span, said.gatherer != *seat));
+        for &(seat, ProofTask { span, .. }) in &claims {
+            if span.start < self.dealt() {
+                continue;
+            }
+            let follows = span.start == self.dealt()
+                && (span.start as usize + 1..=pieces.len()).contains(&(span.end as usize))
+                && self.parts.len() + 1 < MAX_SEGMENTS;
+            let Some(share) = pulses.share(seat, self.height, span).filter(|_| follows) else {
+                return false;
+            };
+            let cost = context.settings.proof.of_share(share);
+            let part = Part { span, operations: span.operations(pieces), share: Some(share), cost };
+            self.add_inherited(context, part, seat);
+        }
+        self.keep_gatherer(context.now, &claims);
+        true
+    }
+
+    /// The tasks that members say they have for this block.
+    fn claims(&self, context: &Context, pulses: &Pulses) -> Vec<(Seat, ProofTask)> {
+        let all = pulses.current(context.now).flat_map(|(seat, pulse)| {
+            pulse.proved.iter().chain(&pulse.proving).map(move |said| (seat, *said))
+        });
+        all.filter(|(_, said)| said.height == self.height).collect()
+    }
+
+    fn add_inherited(&mut self, context: &Context, part: Part, seat: Seat) {
+        self.parts.push(part);
+        let attempt = Attempt::new(context, part, seat, Role::Awaited);
+        self.add(Attempt { is_inherited: true, ..attempt });
+    }
+
+    fn keep_gatherer(&mut self, now: Moment, claims: &[(Seat, ProofTask)]) {
+        let naming = |seat| claims.iter().filter(move |it| it.1.gatherer == seat);
+        // While there is no gatherer, each task names its own prover.
+        let was_gatherer = |&seat: &Seat| {
+            naming(seat).any(|it| it.0 == seat)
+                && (self.is_all_dealt() || naming(seat).any(|it| it.0 != seat))
+        };
+        let gatherer = self.awaited().map(|it| it.prover).find(was_gatherer);
+        self.set_gatherer(now, gatherer);
     }
 
     /// The attempt that `seat` has spoken of, if it is really that member's.
