@@ -30,7 +30,7 @@ The run at full size agrees. **None of the 32 tellers took over 5 s for any paym
 |---|---|
 | **The balancer pings a silent connection, and ends it after 1.2 s** | Chosen. A dial that takes as long gives its calls back, and goes on. |
 | The teller closes a connection whose bytes are not acknowledged | Not built. It would also cut distant callers and slow readers, and its reset is as easily lost. |
-| Cap TCP's backoff with `TCP_RTO_MAX_MS` | Not built. It needs Linux 6.15, and unsafe code. |
+| Cap TCP's backoff with a socket option | Not built. It needs Linux 6.15, and unsafe code. |
 | Hedge more calls | Not built. That feeds an overload. |
 
 This changes the measuring tool, and not the ledger. A real caller behind a balancer that does not ping still waits for TCP, so the manual now asks for pings.
