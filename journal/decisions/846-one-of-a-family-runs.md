@@ -12,6 +12,8 @@ The notes lead both ways, so a bootstrap also finds ancestors, and ledgers that 
 
 A bootstrap writes its note before it reads the others, so of two at once at least one sees the other. It takes the note back if it is refused. Each further ledger that has a store and no mark yet costs a wait of 12 s, once.
 
+Two guesses were wrong, and [a tester met both](../bugs/yh2-notes-of-other-restored-ledgers.md). A note was taken to explain a mark even if it led nowhere, and the ledger that is being bootstrapped was taken for the newest.
+
 ## What is left
 
 - An old ledger with no store, or one that cannot reach its store, runs if it is started again. 443 shows why no guard can be complete. `test_an_old_ledger_that_comes_back_does_not_pay_beside_the_restored_one` is expected to fail.

@@ -36,7 +36,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const STORE_LAG_BLOCKS: u64 = 64;
 
 /// Where to find a ledger that must not run beside a restored one.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Predecessor {
     /// The old ledger's id.
@@ -49,6 +49,12 @@ pub(super) struct Predecessor {
     /// The last block of each shard in the backup.
     #[serde(default)]
     heights: Vec<u64>,
+    /// The ledgers that its own bootstrap has ended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    replaces: Vec<String>,
+    /// The file that this was read from.
+    #[serde(skip)]
+    path: PathBuf,
 }
 
 /// What a ledger's object store shows.
@@ -76,7 +82,7 @@ impl Predecessor {
         set.iter().for_each(|it| it.apply(&mut settings));
         let objects = settings.get("objects").and_then(|it| it.as_table()).cloned();
         let (objects, heights) = (objects.unwrap_or_default(), heights.to_vec());
-        Ok(Self { ledger: old.id().to_string(), folder, objects, heights })
+        Ok(Self { ledger: old.id().to_string(), folder, objects, heights, ..Self::default() })
     }
 
     /// Notes it in the folder of a ledger that is being restored.
@@ -90,13 +96,18 @@ impl Predecessor {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        toml::from_str(&text).map(Some).with_context(|| format!("cannot read {}", path.display()))
+        let note = toml::from_str(&text).with_context(|| format!("cannot read {}", path.display()));
+        Ok(Some(Self { path: path.into(), ..note? }))
     }
 
-    /// Leaves a note in its folder that the ledger in `folder` has been restored from it.
-    fn note_successor(&self, folder: &Path, restored: &Genesis) -> Result<()> {
+    /// Leaves a note in its folder that the ledger in `folder` has been restored from it, and has
+    /// `ended` those.
+    fn note_successor(&self, folder: &Path, restored: &Genesis, ended: &[Self]) -> Result<()> {
         let (ledger, folder) = (restored.id().to_string(), folder.canonicalize()?);
-        let note = Self { ledger, folder, objects: toml::Table::new(), heights: Vec::new() };
+        let earlier = Self::read(&self.path_of_successor(restored)).ok().flatten();
+        let mut replaces = BTreeSet::from_iter(earlier.into_iter().flat_map(|it| it.replaces));
+        replaces.extend(ended.iter().map(|it| it.ledger.clone()));
+        let note = Self { ledger, folder, replaces: Vec::from_iter(replaces), ..Self::default() };
         self.open()?;
         create_folder(&Ledger::folder_of_genesis(&self.folder).join(SUCCESSORS), 0o777)?;
         Ok(write_file(&self.path_of_successor(restored), toml::to_string(&note)?, PUBLIC)?)
@@ -122,6 +133,11 @@ impl Predecessor {
             next += 1;
         }
         Ok(family)
+    }
+
+    /// Whether its own bootstrap left the note, so that it is no ancestor of the ledger that is to start.
+    fn is_rival(&self) -> bool {
+        !self.path.ends_with(NOTE)
     }
 
     fn open(&self) -> Result<(Ledger, Cluster)> {
@@ -203,12 +219,17 @@ pub(crate) fn retire(folder: &Path, restored: &Genesis) -> Result<()> {
     // It is written first, so that two bootstraps at once cannot both miss the other.
     let own_note = note.path_of_successor(restored);
     let is_first_try = !own_note.exists();
-    if let Err(error) = note.note_successor(folder, restored) {
+    if let Err(error) = note.note_successor(folder, restored, &[]) {
         output::remark!(
             "WARNING: a later restore of the old ledger will not find this one: {error:#}."
         );
     }
-    let ended = note.family(restored).and_then(|family| end_all(&family, restored, &path));
+    let ended = note.family(restored).and_then(|family| {
+        end_all(&family, restored, &path)?;
+        // The warning above covers a note that cannot be written.
+        _ = family[0].note_successor(folder, restored, &family);
+        Ok(())
+    });
     if ended.is_err() && is_first_try {
         // A ledger that was never started must hold up no other.
         _ = fs::remove_file(own_note);
@@ -236,10 +257,26 @@ fn end_all(family: &[Predecessor], restored: &Genesis, path: &Path) -> Result<()
         );
         Ok(())
     };
+    if let Some(later) = family.iter().find(|it| it.replaces.contains(&restored.id().to_string())) {
+        bail!(
+            "nothing was started or stopped, because the ledger in {} has replaced this one. To go back \
+             to this one's backup, restore that again",
+            later.folder.display()
+        );
+    }
     let opened = Vec::from_iter(family.iter().map(Predecessor::open));
     for (note, old) in family.iter().zip(&opened) {
-        if let Ok((_, cluster)) = old {
-            ensure_none(note, running_members(cluster)?)?;
+        match old {
+            Ok((_, cluster)) => ensure_none(note, running_members(cluster)?)?,
+            Err(error) if note.is_rival() => bail!(
+                "nothing was started, because ledger {} has the same money, and may still run: \
+                 {error:#}. Put the present path of its folder in {}. If that folder is gone, stop the \
+                 ledger for good, and delete that file",
+                note.ledger,
+                note.path.display()
+            ),
+            // A disaster may have taken an ancestor's folder.
+            Err(_) => {}
         }
     }
     // The predecessor comes last, so that its mark names no ledger which is then refused.
