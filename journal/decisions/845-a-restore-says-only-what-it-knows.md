@@ -4,7 +4,7 @@
 
 ## A sweep that may be a lost one
 
-A lost shard's keys are gone, so a teller cannot tell the resend of its sweep from a new sweep. It refused both until the payer had passed the lost nonce. The wrong guess was that resends take as many nonces as their originals: declined and returned requests took nonces, and are not sent again ([YF3](../bugs/yf3-new-sweeps-were-refused-as-lost.md)).
+A lost shard's keys are gone, so a teller cannot tell the resend of its sweep from a new sweep. It refused both until the payer had passed the lost nonce. The wrong guess was that resends take as many nonces as their originals: returned requests took nonces, and are not sent again ([YF3](../bugs/yf3-new-sweeps-were-refused-as-lost.md)).
 
 | Option | Why, or why not |
 |---|---|

@@ -90,10 +90,25 @@ impl OldKey {
     }
 
     fn of_terms(terms: Reckoning, (meaning, number): (&str, u64)) -> Self {
-        let mut entry = Self::derived(&(meaning, terms)).tagged(LOST_PAYMENT);
+        Self::derived(&(meaning, terms)).tagged(LOST_PAYMENT).with_number(number)
+    }
+
+    /// The entry that counts the lost payments with these `terms`, with the number 0.
+    pub fn of_lost_terms(terms: Reckoning) -> Self {
+        Self::of_terms(terms, (COUNT, 0))
+    }
+
+    /// If it is an entry for lost payments, the same with the number 0, and its number.
+    pub fn numbered(self) -> Option<(Self, u64)> {
+        let number = self.0[NUMBER_BYTES].iter().fold(0, |sum, &it| sum << 8 | u64::from(it));
+        (self.tag() == LOST_PAYMENT).then(|| (self.with_number(0), number))
+    }
+
+    /// The same entry for lost payments with another `number`.
+    pub fn with_number(mut self, number: u64) -> Self {
         let number = number.min((1 << (8 * NUMBER_BYTES.len())) - 1).to_be_bytes();
-        entry.0[NUMBER_BYTES].copy_from_slice(&number[number.len() - NUMBER_BYTES.len()..]);
-        entry
+        self.0[NUMBER_BYTES].copy_from_slice(&number[number.len() - NUMBER_BYTES.len()..]);
+        self
     }
 
     /// No account has the number that this begins with.
@@ -253,9 +268,7 @@ impl OldKeys {
     fn highest(&self, terms: Reckoning, meaning: &str) -> Result<Option<u64>, Failure> {
         let sought = OldKey::of_terms(terms, (meaning, u64::MAX));
         let is_alike = |it: &OldKey| it.0[..NUMBER_BYTES.start] == sought.0[..NUMBER_BYTES.start];
-        let number =
-            |it: OldKey| it.0[NUMBER_BYTES].iter().fold(0, |sum, &it| sum << 8 | u64::from(it));
-        Ok(self.last_up_to(sought)?.filter(is_alike).map(number))
+        Ok(self.last_up_to(sought)?.filter(is_alike).and_then(OldKey::numbered).map(|it| it.1))
     }
 
     fn refusal_among(&self, forms: &[OldKey]) -> Option<Failure> {

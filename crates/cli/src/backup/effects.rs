@@ -33,7 +33,7 @@ impl Returns {
             Note::Adopted(bucket, epoch) => {
                 _ = self.adopted.insert((bucket, epoch), (shard, height))
             }
-            Note::Dated(_) => {}
+            Note::Dated(_) | Note::Remade(..) => {}
             Note::Unread => {
                 let last = self.unread.entry(shard).or_default();
                 *last = height.max(*last);

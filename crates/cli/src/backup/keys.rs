@@ -21,6 +21,7 @@ use super::{
     feed::Feed,
     folder::{BUFFER_BYTES, Folder, MAGIC, Part},
     reach::Reach,
+    remade::LostTerms,
     rows::{Note, Row, Tracer},
     statuses,
 };
@@ -65,6 +66,7 @@ pub(super) struct KeysWriter {
     /// That of the ledger, which says which rows its backups may have.
     level: Level,
     tracer: Tracer,
+    lost_terms: LostTerms,
     /// Those of the last record.
     rows: Vec<Row>,
     /// The blocks whose keys have come from another list.
@@ -83,14 +85,21 @@ impl KeysWriter {
             hasher: blake3::Hasher::new(),
             level,
             tracer: Tracer::default(),
+            lost_terms: LostTerms::default(),
             rows: Vec::new(),
             listed: HashSet::new(),
         })
     }
 
+    /// It will also note each payment with those terms.
+    pub(super) fn noting(self, lost_terms: &LostTerms) -> Self {
+        Self { lost_terms: lost_terms.clone(), ..self }
+    }
+
     /// Takes a shard's records, each block's in order.
     pub(super) fn take(&mut self, height: Height, record: (&Record, Timestamp)) -> io::Result<()> {
         let mut rows = std::mem::take(&mut self.rows);
+        rows.extend(self.lost_terms.note_of(record.0).map(Row::Note));
         self.tracer.take(record, &mut rows);
         rows.drain(..).try_for_each(|row| self.push(height, row))?;
         self.rows = rows;

@@ -22,6 +22,7 @@ use super::{
     notes::Notes,
     reach::listed_since,
     reckoned::Reckoned,
+    remade::Remade,
     rows::{Note, Row},
     settling::Settlement,
     uses::{self, Journey, Stage},
@@ -109,7 +110,7 @@ impl Sorted {
     /// the keys that were used, the file says so. A 256th of all keys is in memory at once.
     pub(super) fn of(
         lists: &[(&Folder, ShardId, KeyList)],
-        (inherited, changes): (Option<OldKeys>, Changes),
+        (inherited, mut remade, changes): (Option<OldKeys>, Remade, Changes),
         are_all: bool,
     ) -> Result<Self> {
         let piles = (0..=u8::MAX).map(|_| tempfile::tempfile().map(BufWriter::new).map(Pile));
@@ -118,7 +119,8 @@ impl Sorted {
             let (Piled::Key(key) | Piled::Journey(Journey { key, .. })) = row;
             row.serialize(&mut piles[usize::from(key.0[0])].0)
         };
-        let mut judge = Judge::new(returns_in(lists, changes.whole_until)?, changes.unpaid);
+        let returns = read_notes(lists, changes.whole_until, &mut remade)?;
+        let mut judge = Judge::new(returns, changes.unpaid);
         let is_kept = |key: &OldKey| !changes.undone.contains(&key.with(Usage::SetOut));
         for &(folder, shard, list) in lists {
             list.read((folder, shard), |height, row| {
@@ -136,6 +138,7 @@ impl Sorted {
             page?
                 .into_iter()
                 .filter(|it| *it != OldKey::UNLISTED)
+                .filter_map(|it| remade.left_of(it))
                 .map(Piled::Key)
                 .try_for_each(&mut deal)?;
         }
@@ -160,9 +163,10 @@ impl Sorted {
     }
 }
 
-fn returns_in(
+fn read_notes(
     lists: &[(&Folder, ShardId, KeyList)],
     whole_until: Option<Timestamp>,
+    remade: &mut Remade,
 ) -> Result<Returns> {
     let has_all_blocks =
         lists.iter().all(|(.., it)| it.whole_from.is_none_or(|it| it == Height(1)));
@@ -175,6 +179,7 @@ fn returns_in(
         list.read((folder, shard), |height, row| {
             if let Row::Note(note) = row {
                 returns.take((shard, height), note);
+                remade.take(note);
             }
             Ok(())
         })?;

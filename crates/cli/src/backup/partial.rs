@@ -335,7 +335,8 @@ impl Salvage<'_> {
         level: Level,
     ) -> Result<KeyList> {
         let reach = Reach::of_partial((shard, &self.cut.anchors), whole_until, self.search.older);
-        let mut writer = KeysWriter::create(&self.copying.folder, shard, level)?;
+        let Copying { folder, lost_terms, .. } = self.copying;
+        let mut writer = KeysWriter::create(folder, shard, level)?.noting(lost_terms);
         let whole_from = match &self.remains[shard.index()] {
             Remains::Members => {
                 self.search.copy_keys((&self.cut.anchors[shard.index()], reach), &mut writer).await

@@ -55,6 +55,8 @@ pub(super) enum Note {
     Unread,
     /// The time of the record whose legs come next, if one of them is [forwarded](Way::Forwarded).
     Dated(Timestamp),
+    /// The payment with this nonce has the [terms](OldKey::of_lost_terms) of one that an earlier restore lost.
+    Remade(OldKey, Nonce),
 }
 
 impl Row {

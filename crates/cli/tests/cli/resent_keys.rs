@@ -162,12 +162,12 @@ fn a_lost_shards_sweep_does_not_take_what_its_payer_was_sent_later() {
 fn a_new_sweep_is_taken_for_a_lost_one_only_while_that_is_owed_and_its_key_may_be_old() {
     let old = without_a_store();
     let teller = teller_of(&old);
+    patch(&teller, "4", "ceiling", json!({ "max": "1" }));
     old.ask("backup nightly");
     let sweep = |payer| json!({ "from": payer, "to": "2" });
     for payer in ["1", "3", "5"] {
         for key in ["a", "b", "c"] {
-            let declined = post(&teller, "transfers", key, &pay(payer, "7", 2 * BALANCE));
-            assert_eq!(declined["status"], "declined");
+            assert_eq!(post(&teller, "transfers", key, &pay(payer, "4", 5))["status"], "returned");
         }
         assert_eq!(post(&teller, "transfers", "fee", &pay(payer, "2", 1))["status"], "credited");
         assert_eq!(post(&teller, "sweeps", "monday", &sweep(payer))["status"], "credited");
@@ -194,6 +194,34 @@ fn a_new_sweep_is_taken_for_a_lost_one_only_while_that_is_owed_and_its_key_may_b
     succeed(kedge(accept.split(' ')).current_dir(dev.path()));
     let teller = Teller::start(&dev.path().join("teller"));
     assert_eq!(post(&teller, "sweeps", "tuesday", &sweep("5"))["status"], "credited");
+}
+
+#[test]
+fn a_second_restore_takes_a_sweep_for_a_lost_one_only_if_that_was_not_made_again() {
+    let old = without_a_store();
+    let teller = teller_of(&old);
+    patch(&teller, "4", "ceiling", json!({ "max": "1" }));
+    old.ask("backup nightly");
+    let sweep = |payer| json!({ "from": payer, "to": "2" });
+    for payer in ["1", "3"] {
+        for key in ["a", "b", "c"] {
+            assert_eq!(post(&teller, "transfers", key, &pay(payer, "4", 5))["status"], "returned");
+        }
+        assert_eq!(post(&teller, "sweeps", "monday", &sweep(payer))["status"], "credited");
+    }
+    old.ask("pay 4 6 1 --wait final");
+    salvage(&old, &["shard-1"]);
+
+    let second = restored_with(old.into_folder().path(), "--partial");
+    let again = post(&teller_of(&second), "transfers", "monday", &pay("1", "2", BALANCE));
+    assert_eq!(again["status"], "credited");
+    second.ask("pay 4 1 100");
+    second.ask("backup backup");
+
+    let third = restored_with(second.into_folder().path(), "");
+    let teller = teller_of(&third);
+    assert_eq!(post(&teller, "sweeps", "tuesday", &sweep("1"))["status"], "credited");
+    assert_effect(post(&teller, "sweeps", "monday", &sweep("3")), "lost");
 }
 
 #[test]
