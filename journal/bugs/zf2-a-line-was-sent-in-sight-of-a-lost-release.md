@@ -16,7 +16,7 @@ The command notes the payer's home and that shard's count of rebuilds before it 
 
 Python's `transfer_for` had the same flaw. It now waits until the returns and releases that it goes by are final, and reads anew if one page is lost before the next. Its result carries the last record that it went by, and `submit` checks that before each attempt.
 
-That left one attempt which stayed on its way through a whole signed loss. So the attempt now names that record in the header `Kedge-Rests-On`. The node notes the shard's count of rebuilds, reads the record, and gives the orders to no other committee. A query parameter was tried first, and nodes of the release refuse one that they do not know. They ignore the header, so the gap stays until they are rolled.
+That left one attempt which stayed on its way through a whole signed loss. So every attempt, also one that only waits for finality, now names that record in the header `Kedge-Rests-On`. The node notes the shard's count of rebuilds, reads the record, and gives the orders to no other committee. A query parameter was tried first, and nodes of the release refuse one that they do not know. They ignore the header, so the gap stays until they are rolled.
 
 ## Cost
 
@@ -27,4 +27,5 @@ One question for each shard, and two fewer for each single line. A payer that mo
 - `a_payout_run_goes_by_no_release_or_payment_that_a_rebuild_has_lost`
 - `what_was_signed_in_sight_of_a_lost_order_is_not_sent_after_another`
 - `test_a_bill_is_sent_again_only_while_its_money_is_back_for_good`
+- `test_every_attempt_names_what_its_bill_rests_on`
 - `test_an_attempt_that_outlasts_a_loss_pays_only_if_what_it_rests_on_is_kept`

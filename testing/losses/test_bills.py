@@ -11,6 +11,7 @@ from kedge.connections import Connections
 from testing.open_bugs.deployed import Deployed
 from testing.open_bugs.ledger import members
 from testing.open_bugs.lost_credit import stall
+from testing.open_bugs.site import Site
 from testing.open_bugs.waiting import TIMEOUT_S, eventually
 
 
@@ -75,3 +76,25 @@ def test_an_attempt_that_outlasts_a_loss_pays_only_if_what_it_rests_on_is_kept(s
         codes = [eventually("it is answered", partial(status_of, it)) for it in attempts]
     assert codes == [200, 404]
     assert [ledger.node().balance(it) for it in payers] == [70, 100]
+
+
+def test_every_attempt_names_what_its_bill_rests_on(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ledger = Deployed(site).init().boot()
+    (payer,) = ledger.open(1)
+    ledger.pay(0, payer, 100)
+    send, named = Connections.send, []
+
+    def note(connections: Connections, request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/v1/payments":
+            named.append("Kedge-Rests-On" in request.headers)
+        return send(connections, request)
+
+    monkeypatch.setattr(Connections, "send", note)
+    with kedge.Client(ledger.folder / "cluster.toml", timeout=TIMEOUT_S) as client:
+        newest = [line for page in client.statement(payer) for line in page.lines][-1].record
+        terms = {"payer": payer, "nonce": 0, "payee": 0, "amount": 30, "reference": "rent"}
+        bill = kedge.Transfer(**terms, salt=None, is_bill=True, rests_on=newest.position)
+        client.submit(client.sign(kedge.Key.load(site.root / "owner.key"), bill), wait_for="final")
+    assert set(named) == {True}

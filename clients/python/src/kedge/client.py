@@ -224,8 +224,8 @@ class Client:
             for record in newest.values():
                 self._is_final(record.position, deadline)
             is_sent = not unconfirmed and _is_wait_over(submission.payments, "acknowledged")
-            grounds = [] if is_sent else _grounds_of(submission.orders)
-            for position in grounds:
+            grounds = _grounds_of(submission.orders)
+            for position in [] if is_sent else grounds:
                 self._ensure_kept(position, deadline)
             # The node checks too, since a shard can lose blocks while an attempt is on its way.
             newest_grounds = {it[0]: it for it in grounds}.values()
@@ -338,7 +338,9 @@ class Client:
         final: set[int] = set()
         try:
             while wait_for == "final":
-                opened = {it.account for it, end in zip(openings, results, strict=True) if end == "open"}
+                opened = {
+                    it.account for it, end in zip(openings, results, strict=True) if end == "open"
+                }
                 if opened <= final:
                     break
                 self._await_final_accounts(sorted(opened), deadline)
@@ -454,7 +456,9 @@ class Client:
         last: Position | None = None
         while True:
             try:
-                for page in self._pages(path, model.StatementPage, cursor, 1000, False, level=WHOLE_LEVEL):
+                for page in self._pages(
+                    path, model.StatementPage, cursor, 1000, False, level=WHOLE_LEVEL
+                ):
                     if page.lines:
                         if last:
                             self._ensure_kept(last, self._deadline(None))
@@ -468,7 +472,9 @@ class Client:
         self, path: str, kind: type[P], cursor: str, limit: int, follow: bool, **query: int
     ) -> Iterator[P]:
         while True:
-            page = self._read(Call(path, query={"from": cursor, "limit": limit, **query}), kind, None)
+            page = self._read(
+                Call(path, query={"from": cursor, "limit": limit, **query}), kind, None
+            )
             yield page
             cursor = page.next
             if not page.more:
