@@ -14,7 +14,6 @@ import pytest
 from testing.losses.resends import CUSTOMERS, EUROS, FULL, NAMES, TRAVELLER, Business, Manual, send
 from testing.open_bugs.deployed import Deployed
 from testing.open_bugs.ledger import members
-from testing.open_bugs.waiting import eventually
 
 EURO_ISSUER = 4294967295
 FUNDS = 10**9
@@ -68,17 +67,6 @@ def height_of_next_debit(ledger, account, start):
     return heights[bisect.bisect_left(heights, True, key=is_debited)]
 
 
-def save_what_is_left(old, lost_shards):
-    def is_saved():
-        """On a starved machine, a shard that runs may not answer in time."""
-        said = old.attempt("backup", "backups/last", seconds=5).stderr
-        has_shards = said.count("cannot be read from its members") == lost_shards
-        return "a PARTIAL backup" in said and has_shards and "idempotency keys" not in said
-
-    eventually("a partial backup is made", is_saved)
-    return ["backups/last.partial", "--partial", "--advance-shortfalls"]
-
-
 @pytest.mark.parametrize("disaster", ["everything", "theft", "main", 0, 2])
 def test_every_kind_of_request_is_made_again_exactly_once(site, disaster):
     """A shard is lost with no store. A theft is undone by a height with an entry in flight."""
@@ -100,7 +88,8 @@ def test_every_kind_of_request_is_made_again_exactly_once(site, disaster):
         old.ask("backup", *backup, "--at", height_of_next_debit(old, traveller, start))
     else:
         old.lose(*members(disaster))
-        backup = save_what_is_left(old, lost_shards=0 if disaster == "main" else 1)
+        partial = old.back_up_partly(lost_shards=0 if disaster == "main" else 1)
+        backup = [partial, "--partial", "--advance-shortfalls"]
     old.kill_all()
     # With other shards, a split to a full account could be declined where it was partly returned.
     new = Deployed(site, "new", shards=SHARDS, settings=SETTINGS, has_store=False)

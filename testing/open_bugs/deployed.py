@@ -77,6 +77,19 @@ class Deployed(Ledger):
         for name in names:
             shutil.rmtree(self.data(name))
 
+    def back_up_partly(self, lost_shards: int) -> Path:
+        """Gives the first partial backup that is made. It must have every other shard, and keys."""
+        partial = self.site.root / "backups/last.partial"
+
+        def attempt() -> str | None:
+            said = self.attempt("backup", "backups/last", seconds=20).stderr
+            return said if partial.exists() else None
+
+        said = eventually("a partial backup is made", attempt)
+        assert said.count("cannot be read from its members") == lost_shards, said
+        assert "idempotency keys" not in said, said
+        return partial
+
     def snapshot(self, *names: str) -> Path:
         """Copies running nodes' disks as of one moment. Gives a folder with one for each name."""
         folder = self.site.root / "snapshots"

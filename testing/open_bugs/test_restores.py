@@ -8,7 +8,6 @@ from .deployed import Deployed
 from .ledger import members
 from .memory import SPARE_BYTES, backed_up, bytes_for_data_folders
 from .verdict import open_bug, promise
-from .waiting import eventually
 
 
 def restore_from_nothing_but_a_backup(site, old, trigger):
@@ -49,14 +48,7 @@ def test_an_account_that_was_frozen_after_the_backup_cannot_spend(site, trigger)
 def restore_without_shard_1(site, old):
     """Loses the shard, and restores a partial backup. Gives the ledger and the command's end."""
     old.lose(*members(1))
-    partial = site.root / "backups/last.partial"
-
-    def is_made():
-        """On a starved machine, the shard that runs may not answer in time."""
-        said = old.attempt("backup", "backups/last", seconds=8).stderr
-        return "a PARTIAL backup" in said and "Shard 0 cannot" not in said and "keys of" not in said
-
-    eventually("a partial backup is made", is_made)
+    partial = old.back_up_partly(lost_shards=1)
     old.kill_all()
     new = Deployed(site, "new", has_store=False)
     flags = ["--dir", new.folder, "--force", "--genesis", old.folder / "operator/genesis.bin"]
