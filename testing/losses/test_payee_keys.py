@@ -1,7 +1,9 @@
 """A payee's key, once the key window has passed since its first use."""
 
+from testing.losses.test_payouts import EVICTING
 from testing.open_bugs.caller import Caller, terms
 from testing.open_bugs.clocks import skip_to
+from testing.open_bugs.deployed import Deployed
 from testing.open_bugs.dev import Dev
 from testing.open_bugs.ledger import members
 from testing.open_bugs.site import Site
@@ -49,3 +51,30 @@ def test_a_payees_paid_key_is_not_called_cancelled_a_window_after_its_first_use(
     assert teller.post("keys/read", about | {"hold": hold}).ok()["status"] == "credited"
     answer = teller.post("keys/cancel", about | {"wait_for": "acknowledged"})
     assert (answer.code, answer.get("reason")) == (409, "key_reused"), answer
+
+
+def test_a_shared_key_captures_while_the_store_is_down(site: Site) -> None:
+    ledger = Deployed(site, settings=EVICTING).init().boot()
+    teller = ledger.custodian()
+    shop = teller.open("shop")
+
+    def settle(name: str) -> None:
+        payer = teller.open(name)
+        ledger.pay(0, int(payer), 100)
+        hold = teller.post("holds", terms(payer, shop, 100)).ok()["id"]
+        teller.post(f"holds/{hold}/capture", {"by": shop}, "settle").ok()
+
+    for name in ("ann", "bob", "cat"):
+        settle(name)
+    height = max(int(ledger.status_of(it)["sealed"]) for it in members(0))
+
+    def is_evicted() -> bool:
+        ledger.pay(0, int(shop), 1)
+        counters = (ledger.status_of(it)["counters"] for it in members(0))
+        return all(it.get("blocks_evicted", 0) > height for it in counters)
+
+    eventually("every member has evicted the notices", is_evicted)
+    before = teller.balance(shop)
+    ledger.take_store_down(site.root / "aside")
+    settle("dan")
+    assert teller.balance(shop) == before + 100

@@ -93,7 +93,11 @@ impl Teller {
         let is_brief = matches!(item.work, Work::ReadKey { with_content: false, .. });
         let is_payment = kind == Some(CallKind::Payment) && (own_legs.is_some() || is_brief);
         let is_split = matches!(row.outcome, Outcome::Done { records: 2.. });
-        let is_whole = (is_payment && !is_split) || (may_be_cancelled && kind.is_some());
+        // No other update leaves no record. Whoever writes a notice again needs only its place.
+        let is_own_notice = (row.outcome, kind) == (NO_RECORDS, Some(CallKind::Update))
+            && item.work.digest() == Some(row.digest);
+        let is_whole =
+            (is_payment && !is_split) || (may_be_cancelled && kind.is_some()) || is_own_notice;
 
         let (key, replayed) = (item.work.key().expect("it was looked up"), item.work.is_write());
         let used = Used::new(key, seen.shard, row, &[]);
