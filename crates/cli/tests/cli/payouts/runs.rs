@@ -156,6 +156,7 @@ fn next_months_file_is_not_called_paid_for_having_last_months_references() {
 
     dev.ask("pay 3 13 5 --reference 417");
     dev.ask("pay 3 23 6 --reference 418");
+    refuse(&mut staff(3, "--run feb --after-checking=3/2"), "you have confirmed");
     succeed(&mut table(&dev, "3;4;7;bonus", "--run bonus"));
     refuse(&mut staff(3, "--run feb --after bonus"), "you have confirmed");
     assert_eq!([11, 12, 13].map(|it| balance(&dev, it) - BALANCE), [10, 5, 5]);
@@ -272,6 +273,11 @@ fn a_line_that_was_paid_outside_any_run_is_not_paid_again_by_another_payer() {
 
     succeed(&mut edited("--run jan --after-checking=1/1"));
     assert_eq!([11, 12].map(|it| balance(&dev, it) - BALANCE), [10, 6]);
+
+    succeed(&mut table(&dev, "4;14;7;inv-c", ""));
+    let named = &mut table(&dev, "5;14;7;inv-c", "--run feb");
+    refuse(named, "as `inv-c`, and account 4 is no payer of this file");
+    assert_eq!(balance(&dev, 14), BALANCE + 7);
 }
 
 /// 4a168be5 paid a run's values under the run's own reference, and its texts as if there were no run.
