@@ -342,3 +342,16 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 825 [An entry is named by its origin](decisions/825-an-entry-is-named-by-its-origin.md)
 - 826 [A closing ends the overdraft](decisions/826-a-closing-ends-the-overdraft.md)
 - 830 [A restored key has an effect, and the caller reads only that](decisions/830-a-restored-key-has-an-effect.md)
+- 835 [CI's steps take turns from one budget of cores](decisions/835-one-budget-of-cores.md)
+- 836 [How the bugs of 4a168be5 stand after the first landing](decisions/836-how-the-bugs-of-4a168be5-stand.md)
+- 840 [A notice is renewed](decisions/840-a-notice-is-renewed.md)
+- 841 [A batch of payouts ends with its label](decisions/841-a-batch-ends-with-its-label.md)
+- 842 [Wrong answers that stay open, and why](decisions/842-wrong-answers-that-stay-open.md)
+- 845 [A restore says only what it knows of a key](decisions/845-a-restore-says-only-what-it-knows.md)
+- 846 [Of all the ledgers with one backup's money, one runs](decisions/846-one-of-a-family-runs.md)
+- 847 [A seeded test follows the manual through a restore](decisions/847-a-seeded-test-of-restores.md)
+- 848 [What is left after a disaster, and why](decisions/848-what-is-left-after-a-disaster.md)
+- 860 [The latest credits under faults were lost in the caller's connections](decisions/860-the-latest-credits-under-faults.md)
+- 861 [The lead leaves a lossy region once](decisions/861-leaving-a-lossy-region.md)
+- 862 [A surge costs those who make it](decisions/862-a-surge.md)
+- 865 [The limits at full size](decisions/865-the-limits-at-full-size.md)

@@ -804,6 +804,7 @@ These were open at 1858dafc, and have ended since. Some were found later than 24
 
 These were found in that release, or in the work that followed it. Each file says how its bug ended, and [the known issues](../../docs/reference/known-issues.md) list what is still open.
 
+- [A declined entry's leg was said to have no such payee](a-returned-leg-had-no-such-payee.md)
 - [B22, B64 and D69. Three promises that broke on a starved machine](b22-b64-d69-three-promises-of-time.md)
 - [CG1 and D142. Two wrong answers about entries that travel](cg1-a-carried-legs-id-was-guessed.md)
 - [FH2. On a slow disk, a member stayed "filling history"](fh2-old-blocks-never-had-their-turn.md)
@@ -812,6 +813,7 @@ These were found in that release, or in the work that followed it. Each file say
 - [SU14. A large call was never paid over a slow link from its teller](su14-a-slow-upload.md)
 - [U16. A program that paid with no key paid twice after a crash](u16-a-payment-with-no-key.md)
 - [X10. A last backup lacked final payments, and did not say so](x10-a-short-backup-did-not-say-so.md)
+- [X11. Two ledgers from one backup both paid](x11-two-ledgers-from-one-backup.md)
 - [X13. Two senders of one unsalted order are both told of it](x13-two-senders-of-one-unsalted-order.md)
 - [X24 and X25. Two tests failed by chance](x25-a-test-counted-questions-about-the-roster.md)
 - [X3, X8. Reads of a period looked whole when they were not](x3-x8-reads-of-a-period-that-looked-whole.md)
@@ -829,8 +831,17 @@ These were found in that release, or in the work that followed it. Each file say
 - [YC4. After a partial restore, a new customer's entry paid its sponsor's leg twice](yc4-a-new-customers-entry-paid-twice.md)
 - [YC5. An export lacked ceilings, opt-ins and the right to make money](yc5-an-export-lacked-terms.md)
 - [YE1 to YE3. A key got another call's outcome](ye1-a-key-got-another-calls-outcome.md)
+- [YE3. A notice lapsed before its key](ye3-a-notice-lapsed-before-its-key.md)
 - [YE4, YE5. A payroll was called paid, and a paid line was paid by another payer](ye4-a-payroll-was-called-paid.md)
-- [YF1 to YF4. Four finds in the fixes of restores](yf1-four-finds-in-the-fixes-of-restores.md)
+- [YE6. A payout file could not be paid while the object store was down](ye6-a-payout-file-needed-the-store.md)
+- [YF1 and YF2. Two finds in the fixes of restores](yf1-four-finds-in-the-fixes-of-restores.md)
+- [YF3. After a partial restore, new sweeps were refused as lost for good](yf3-new-sweeps-were-refused-as-lost.md)
+- [YF4. A restore undid an entry from before the time that it printed](yf4-an-undone-entry-was-older-than-the-printed-time.md)
+- [YF5. After a restore, an old refund's key had no effect](yf5-an-old-refund-had-no-effect.md)
+- [YG1 to YG4. Four finds in the fixes of payout files and periods](yg1-four-finds-in-labels-and-periods.md)
+- [YG5. A payee's capture with a shared key needed the object store](yg5-a-shared-key-needed-the-store.md)
+- [YH1. A second restore refused new sweeps again](yh1-a-second-restore-refused-new-sweeps.md)
+- [YH2 and YH3. Two faults in how restored ledgers find each other](yh2-notes-of-other-restored-ledgers.md)
 - [ZC1. Silence made a main member healthy without its deposits](zc1-silence-made-a-main-member-healthy.md)
 - [ZC2, ZW1, ZW2. Repeats kept slow links full after their cause had gone](zc2-zw1-zw2-repeats-flooded-slow-links.md)
 - [ZE1, ZF1. A final `returned` became `credited` after a rebuild, and the other way round](ze1-zf1-a-final-outcome-changed.md)
@@ -853,6 +864,7 @@ These were found in that release, or in the work that followed it. Each file say
 - [ZK8, OU2. A payee's key that had paid was called cancelled](zk8-a-payees-paid-key-was-cancelled.md)
 - [ZL1, SU9. A payee got 403 for its own hold](zl1-a-payee-got-403-for-a-timeout.md)
 - [ZL2, ZE13. A large entry's answer did not decode](zl2-a-large-answer-did-not-decode.md)
+- [ZL4. Resends of forwarded or returned payments never ended](zl4-resends-of-forwarded-payments.md)
 - [ZO1 and YC2. After a restore, a key that had paid nobody was called carried out](zo1-an-unpaid-key-was-called-carried-out.md)
 - [ZO2. A payee's capture was paid twice after a restore](zo2-a-payees-capture-was-paid-twice.md)
 - [ZO5. After a restore, an import exited 0 and left customers with nothing](zo5-an-import-left-customers-unfunded.md)
