@@ -1,4 +1,4 @@
-# 861. The lead leaves a lossy region once
+# 861. Leaving a lossy region in one move
 
 ## The problem
 
@@ -31,6 +31,8 @@ The last cause was not seen by itself in the rig. Its test is in the committee's
 | Now | 10 of 10 | 2.3, 2.3 |
 
 **The limit is not always met.** In the last run with loss each way, two committees held real elections in the first seconds, and region c won, probably by the longest log. Priority then moved the lead to b. So one had two changes before any return home, and the other four in all. Holding the lead in c would save a change, and cost b's tellers 70 ms on every batch.
+
+`scripts/region_faults.py --shards 2 lossy` agrees. **Two of three runs that included the return home had a committee with three elections,** and failed. Their longest credits were 7.1, 3.4 and 6.4 s. In the one whose logs were kept, a leader stepped down, two terms found no leader, and it won the third. I guessed that it had not stood back because its colleagues' reports were stale, but four shorter runs that logged every campaign showed no such case. In those, 11 of 12 committees went straight to b, and one was handed to c first.
 
 The changes were not measured one by one.
 
