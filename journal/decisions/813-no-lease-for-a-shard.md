@@ -7,7 +7,7 @@ A rebuilt shard's old members [go on answering](../bugs/k22-old-members-served-c
 | Option | Why, or why not |
 |---|---|
 | A lease from the main shard | It is complete. But every shard would stop reading and acknowledging in each outage of the main shard, and `last-resort serve` could not be backed up. |
-| A lease that the main shard or the store renews | It is complete too, and stops a shard only when both are out of reach. It needs a bound on clocks' rates, every rebuild would wait it out, and a region that is cut off would lose its own reads. It is the one left to try. |
+| A lease that the main shard or the store renews | It is complete too, and stops a shard only when both are out of reach. It needs a bound on clocks' rates, every rebuild would wait it out, and a region that is cut off would lose its own reads. It was [tried later](849-a-lease-was-tried.md). |
 | A mark with the operator's signature, on which the process exits, as after a restore | It takes a new signed format, and a supervisor would start the process again and again. |
 | **Leave the roster in the store** | The main shard has signed it already, and a host that learns it retires as any replaced machine does. |
 

@@ -11,7 +11,7 @@ Each has an expected failure.
 | RV10 | [No](../bugs/rv10-a-backup-without-its-roster.md#what-no-restore-can-know) | A flag was weighed. It would stop a whole backup of the first release, which must open for good, to save a currency's name. |
 | TU5 | [Only by refusing honest imports](../bugs/tu5-a-padded-name-was-funded-again.md#what-is-left) | Nothing |
 | K21 | [Only by breaking programs that follow the released pages](813-no-lease-for-a-shard.md#k21) | Nothing |
-| K22 | Yes, by [a lease](813-no-lease-for-a-shard.md#k22) | Nothing. A shard that reached neither the main shard nor the store would stop reading, so a region that is cut off would lose its own reads. |
+| K22 | Yes, by [a lease](813-no-lease-for-a-shard.md#k22) | [A trial](849-a-lease-was-tried.md) ended the stale balances, but also the last backup of a ledger that had lost its main shard and its store. |
 | TO6 | Yes | It was worked out on paper, and not built. |
 
 ## TO6
