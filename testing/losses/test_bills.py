@@ -84,17 +84,25 @@ def test_every_attempt_names_what_its_bill_rests_on(
     ledger = Deployed(site).init().boot()
     (payer,) = ledger.open(1)
     ledger.pay(0, payer, 100)
-    send, named = Connections.send, []
+    ledger.await_store()
+    stall(ledger, 0)
+    send = Connections.send
 
-    def note(connections: Connections, request: httpx.Request) -> httpx.Response:
+    def delay(connections: Connections, request: httpx.Request) -> httpx.Response:
         if request.url.path == "/v1/payments":
-            named.append("Kedge-Rests-On" in request.headers)
+            raise Delayed(connections, request)
         return send(connections, request)
 
-    monkeypatch.setattr(Connections, "send", note)
     with kedge.Client(ledger.folder / "cluster.toml", timeout=TIMEOUT_S) as client:
         newest = [line for page in client.statement(payer) for line in page.lines][-1].record
         terms = {"payer": payer, "nonce": 0, "payee": 0, "amount": 30, "reference": "rent"}
         bill = kedge.Transfer(**terms, salt=None, is_bill=True, rests_on=newest.position)
-        client.submit(client.sign(kedge.Key.load(site.root / "owner.key"), bill), wait_for="final")
-    assert set(named) == {True}
+        submission = client.sign(kedge.Key.load(site.root / "owner.key"), bill)
+        (payment,) = client.submit(submission, wait_for="acknowledged")
+        assert not payment.is_final
+
+        # Only an attempt that follows a confirmed answer in the same call takes the order for sent.
+        monkeypatch.setattr(Connections, "send", delay)
+        with pytest.raises(Delayed) as delayed:
+            client._pursue(submission, "final", client._deadline(None), set())
+    assert "Kedge-Rests-On" in delayed.value.args[1].headers
