@@ -102,7 +102,7 @@ def spread(runs: list[dict[str, Any]], build: str, label: str, color: str) -> No
 
 
 def beside_release(runs: list[dict[str, Any]]) -> None:
-    """The plot of docs/benchmarks.md."""
+    """The plot of journal/runs/figures-of-4a168be5.md."""
     plt.figure(figsize=(9, 3.6))
     panels = (
         ("calls", "Single calls with reads, 4 shards, 32 cores", "worst shard's credit p99, s", 1.5),

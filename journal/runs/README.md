@@ -4,6 +4,7 @@ These reports describe the commits that they name, and are not kept up to date. 
 
 | Report | Contents |
 |---|---|
+| [Figures of 4a168be5](figures-of-4a168be5.md) | What the benchmarks quoted for one machine at that release |
 | [Figures before 53b4e6d0](figures-before-53b4e6d0.md) | What the benchmarks quoted until then, mostly of 6f1112c0 |
 | [Performance](performance.md) | Up to 64 shards on separate machines, CPU and traffic for each payment, and what would limit 1,024 shards |
 | [Failover](failover.md) | What each kind of failure cost in time |
