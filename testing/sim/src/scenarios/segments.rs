@@ -21,7 +21,7 @@ use kedge_ledger::{
     Checked, Height, NodeId, Nonce, Record, Ticket,
     testing::{account, shard},
 };
-use kedge_service::{Counter, Reply, Request, RequestId};
+use kedge_service::{Counter, Failure, Refusal, Reply, Request, RequestId};
 
 use super::{Check, Mode, Notice, Plan, Run, Stop, committee, in_both_modes};
 use crate::{
@@ -161,9 +161,16 @@ impl Steady {
         let mut longest = Duration::ZERO;
         let is_reply = |notice: &Notice| matches!(notice, Notice::Response(_, Some(_)));
         while let Some(Notice::Response(id, Some(reply))) = self.run.run_until(end, is_reply)? {
-            let Ok(reply) = reply else {
-                self.refused.extend(self.awaited.remove(&id));
-                continue;
+            let reply = match reply {
+                Ok(reply) => reply,
+                Err(
+                    Failure::Refused(Refusal::NotLeader(_) | Refusal::NoMajority)
+                    | Failure::Unknown,
+                ) => {
+                    self.refused.extend(self.awaited.remove(&id));
+                    continue;
+                }
+                Err(_) => continue,
             };
             let world = &mut self.run.world;
             // A wait for a delivery ends after some seconds, and is then begun again.
