@@ -351,7 +351,14 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 846 [Of all the ledgers with one backup's money, one runs](decisions/846-one-of-a-family-runs.md)
 - 847 [A seeded test follows the manual through a restore](decisions/847-a-seeded-test-of-restores.md)
 - 848 [What is left after a disaster, and why](decisions/848-what-is-left-after-a-disaster.md)
+- 849 [A lease for a shard was tried, and not kept](decisions/849-a-lease-was-tried.md)
+- 850 [A lead leaves a machine that loses time](decisions/850-a-lead-leaves-a-machine-that-loses-time.md)
+- 851 [Provers that lose time in spells](decisions/851-provers-that-lose-time-in-spells.md)
+- 852 [What a transfer of the lead costs](decisions/852-what-a-transfer-costs.md)
+- 855 [Tellers keep the beat of a shard's log](decisions/855-tellers-keep-the-beat.md)
+- 856 [The figures after the beat](decisions/856-the-figures-after-the-beat.md)
 - 860 [The latest credits under faults were lost in the caller's connections](decisions/860-the-latest-credits-under-faults.md)
-- 861 [The lead leaves a lossy region once](decisions/861-leaving-a-lossy-region.md)
+- 861 [Leaving a lossy region in one move](decisions/861-leaving-a-lossy-region.md)
 - 862 [A surge costs those who make it](decisions/862-a-surge.md)
 - 865 [The limits at full size](decisions/865-the-limits-at-full-size.md)
+- 866 [The worst shard after the changes](decisions/866-the-worst-shard-after-the-changes.md)

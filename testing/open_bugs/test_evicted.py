@@ -5,7 +5,7 @@ import kedge
 from .deployed import Deployed
 from .ledger import members
 from .verdict import open_bug, promise
-from .waiting import eventually
+from .waiting import TIMEOUT_S, eventually
 
 EVICTING = [
     "block.interval_ms=50",
@@ -35,9 +35,9 @@ def test_a_python_bill_is_paid_while_the_store_is_down(site, trigger):
     ledger.pay(0, payer, 5000)
     key = kedge.Key.load(site.root / "owner.key")
 
-    def pay(month):
+    def pay(month, timeout_s=TIMEOUT_S):
         bill = kedge.Transfer(payer=payer, nonce=0, payee=payee, amount=1, reference=month)
-        with kedge.Client(ledger.folder / "cluster.toml") as client:
+        with kedge.Client(ledger.folder / "cluster.toml", timeout=timeout_s) as client:
             client.submit(client.sign(key, client.transfer_for(bill)), wait_for="final")
 
     pay("january")
@@ -45,9 +45,9 @@ def test_a_python_bill_is_paid_while_the_store_is_down(site, trigger):
     if trigger:
         ledger.take_store_down(site.root / "aside")
     try:
-        pay("february")
-    except kedge.Refused as refusal:
-        promise(False, str(refusal))
+        pay("february", 10 if trigger else TIMEOUT_S)
+    except kedge.KedgeError as error:
+        promise(False, repr(error))
 
 
 @open_bug("YJ2")
@@ -57,14 +57,15 @@ def test_a_half_paid_file_is_finished_while_the_store_is_down(site, trigger):
     payer, first, second, idle = ledger.open(4, shard=0)
     ledger.pay(0, payer, 5000)
 
-    def pay(*payees):
+    def pay(payees, timeout_s=TIMEOUT_S):
         lines = "".join(f"{payer};{it};500;wage/{it}\n" for it in payees)
         (site.root / "file.csv").write_text("payer;payee;amount;reference\n" + lines)
-        return ledger.attempt("pay", "--file", "file.csv", "--run=january", "--key", "owner.key")
+        flags = ["--file=file.csv", "--run=january", "--key=owner.key"]
+        return ledger.attempt("pay", *flags, seconds=timeout_s)
 
-    assert pay(first).returncode == 0
+    assert pay([first]).returncode == 0
     evict_all(ledger, idle)
     if trigger:
         ledger.take_store_down(site.root / "aside")
-    done = pay(first, second)
+    done = pay([first, second], 5 if trigger else TIMEOUT_S)
     promise(done.returncode == 0, done.stderr)
