@@ -26,6 +26,7 @@ This follows [836](836-how-the-bugs-of-4a168be5-stand.md).
 
 - `preloaded_segments_flood_no_link_after_a_congestion` is seeded, so it passes steadily. But 10 of 35 windows like the one that it judges are over its limit, so any change to the main members' traffic can fail it.
 - The client of the scenarios of segments now asks again when a lead moves. A second reader found that it retried any refusal, and it now retries only those of a lost lead. That last change had no second reader, and nor had the changed tests of rounds and links in [855](855-tellers-keep-the-beat.md).
+- `a_shard_is_not_started_by_force_unless_its_loss_will_be_noted` failed once in three runs of CI. It waited for the level of the member's program, which never changes, and the member's log shows that it had not yet heard of the roster. Such a member refuses as catching up. The test now asks again after that one refusal, and still fails on any success. That change had no second reader.
 - The new tests of payout files and of the beat were not seen to fail without their changes.
 - No tester tried elections under packet loss, or real stolen time. A lossy region still cost three elections in two of three runs on one machine.
 - The earlier checker of all promises cannot read records of level 6.

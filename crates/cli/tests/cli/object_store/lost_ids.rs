@@ -395,13 +395,19 @@ fn a_shard_is_not_started_by_force_unless_its_loss_will_be_noted() {
         let client = kedge_client::Client::connect(&dev.cluster()).unwrap();
         let member =
             client.with_timeout(crate::common::PATIENCE).node("shard-0-0".parse().unwrap());
-        let is_strict = |it: kedge_service::Build| it.level >= kedge_ledger::Level::STRICT;
         let began = std::time::Instant::now();
-        while !member.status().await.unwrap().build.is_some_and(is_strict) {
-            assert!(began.elapsed() < crate::common::PATIENCE, "it does not reach level 4");
-        }
-        for answer in [member.force_start(Vec::new()).await, member.stop_waiting().await] {
-            assert!(answer.unwrap_err().to_string().contains("is not suspended"));
+        // Until it has heard of the roster, it refuses for that reason.
+        let too_early = kedge_client::Error::Refused(kedge_service::Refusal::CatchingUp);
+        let errors = loop {
+            let answers = [member.force_start(Vec::new()).await, member.stop_waiting().await];
+            let errors = answers.map(Result::unwrap_err);
+            if !errors.contains(&too_early) {
+                break errors;
+            }
+            assert!(began.elapsed() < crate::common::PATIENCE, "it never hears of the roster");
+        };
+        for error in errors {
+            assert!(error.to_string().contains("is not suspended"), "{error}");
         }
     });
 }
