@@ -20,6 +20,7 @@ This follows [836](836-how-the-bugs-of-4a168be5-stand.md).
 - **YJ2.** `trace_singles` and `tags_in_blocks` read blocks too. Both finds need the store down, and `objects.local_blocks` shorter than the key window.
 - **YJ3.** A backup with no keys does not note which lost payments were made again.
 - **YI1.** It showed in one record of mixed builds, and in neither pure one. The cause was not traced.
+- **FS4.** In one run of CI, `kedge account max --json` failed within 0.1 s of its change, just after a payment to that account had come back. The change was final, and a resend replayed it. The test kept only stderr, which had no error, so the cause is unknown. It did not repeat in 65 tries. The test is about payout files, so its payee now makes room by paying, and every test now shows a failed command's status and stdout. That change had no second reader.
 - A lead: `bootstrap` marks its rivals before it looks for its own nodes, so a slip in a folder that never ran could stop a live ledger that is switched off.
 
 ## Weak evidence

@@ -50,7 +50,8 @@ pub(crate) fn kedge<S: AsRef<OsStr>>(args: impl IntoIterator<Item = S>) -> Comma
 /// Runs a command that must succeed, and gives its stdout.
 pub(crate) fn succeed(command: &mut Command) -> String {
     let output = command.output().unwrap();
-    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    let [out, said] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success(), "{command:?}: {}: {said}{out}", output.status);
     String::from_utf8(output.stdout).unwrap()
 }
 

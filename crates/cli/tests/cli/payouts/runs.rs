@@ -254,11 +254,11 @@ fn a_runs_line_that_has_come_back_is_paid_once_more_however_it_is_spelled() {
     let first = run(&mut jan("2;11;5;a\n2;12;6;b"));
     assert!(first.code == 3 && first.said.contains(",returned"), "{}", first.said);
 
-    dev.ask(&format!("account max 11 {}", 2 * BALANCE));
+    dev.ask("pay 11 13 70 --wait final");
     for (lines, paid_now) in [("2;11;5;A\n2;12;6;B", 1), ("2;11;5;a\n2;12;6;B", 0)] {
         assert_eq!(succeed(&mut jan(lines)).matches(",false,credited").count(), paid_now);
     }
-    assert_eq!([11, 12].map(|it| balance(&dev, it) - BALANCE), [5, 6]);
+    assert_eq!([11, 12].map(|it| balance(&dev, it)), [BALANCE - 70 + 5, BALANCE + 6]);
 }
 
 /// 4a168be5 paid a run's texts outside any run, as single payments are.
